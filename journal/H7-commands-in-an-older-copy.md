@@ -14,3 +14,6 @@ Files without the key pass if the running nodes confirm that they lack it too. O
 **Cost.** A forged record cannot be told from one of a later copy, so revoking it now needs `rotate-key operator --force`.
 
 **Limit.** A controller that reaches no aggregator replica at its start skips the check, because they may be waiting for its bundles.
+
+**Regression.** Revoking a dead host's checker key blocked `deploy apply` and the controller (`placement/revoked_key_blocks_repairs.py`, by a second tester, a model).
+An unreachable checker now passes if the checkers whose files have their keys meet the attestation threshold. An older copy can thus drop that checker's key.

@@ -19,7 +19,10 @@ were stopped, and the new fence then kept whole groups behind their gates (`reco
 host could never be replaced (`placement/only_copy_cannot_replace_host.py`). So `replace-host` now refuses only while the later record's process answers.
 Otherwise, and if no node answers, it skips 1,000 incarnations. `an_older_copy_of_the_deployment_supersedes_a_replacement_that_is_dead` tests both.
 
-**Still open.** Two copies that both skip from one incarnation still collide, as does a command that is killed just before it skips. The fence then stops
+Two copies that both skipped still collided, and a command killed after its rename never skipped (`recovery/incarnation_margin_is_reused.py --later`, `--interrupted`).
+The floor now rises every 10 minutes, and applies before the rename. A random margin was rejected: half of the later replacements would get the lower incarnation.
+
+**Still open.** Two copies that both skip in one 10-minute interval still collide (that script without options), and a clock that is behind gives too low a floor. The fence then stops
 the group until the host is replaced again. `replace-replica` in an older copy only refuses. One operator key allows about 1,000 skips of a node.
 
 **Rejected.** A check in the handshake compares with the bundle's record, which is the outdated one. A check of requests alone lets a leader count the

@@ -180,8 +180,7 @@ async fn replace_host(
     let floors = floors.map_err(Failure::from_admin_error)?;
     let is_old_host_running = probes.iter().any(Result::is_ok);
     let deployment = deployment
-        .replace_host(old_host, new_host, addresses)
-        .and_then(|deployment| deployment.raise_incarnations(&floors))
+        .replace_host_with_floors(old_host, new_host, addresses, &floors)
         .map_err(Failure::from_admin_error)?;
     let nodes = deployment.list_host_nodes(new_host)?;
     let stranded =

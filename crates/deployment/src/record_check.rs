@@ -1,17 +1,33 @@
 //! Compares a deployment's node records with those of the running network.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use buttonwood_node::{MembershipDigest, pull_membership};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, NodeRecord, list_replicas};
 use futures::future::join_all;
 
 use crate::error::refuse_change;
-use crate::placement::PlacementEditor;
-use crate::{Deployment, DeploymentError, Operator, RegistryAdmin, raise_open_file_limit};
+use crate::{DeploymentError, Operator, RegistryAdmin, raise_open_file_limit};
 
 /// Exceeds the incarnations of one node that a later copy of the deployment is likely to have issued.
 const INCARNATION_MARGIN: u64 = 1000;
+/// 2026-01-01, as a Unix time.
+const CLOCK_ORIGIN: Duration = Duration::from_secs(1_767_225_600);
+/// An operator key signs only 1,000,000 incarnations of a node, so the interval cannot be much shorter.
+const CLOCK_INTERVAL_SECONDS: u64 = 600;
+/// Reached in 2043. Leaves incarnations for further replacements, whatever the clock shows.
+const MAX_CLOCK_INTERVAL_COUNT: u64 = 900_000;
+
+/// Returns an incarnation above those that another copy of the deployment is likely to have issued.
+/// That copy may have added the margin too, so the result also increases with `now`.
+fn compute_incarnation_floor(record: &NodeRecord, key_index: usize, now: SystemTime) -> u64 {
+    let elapsed = now.duration_since(UNIX_EPOCH + CLOCK_ORIGIN).unwrap_or_default();
+    let interval_count = (elapsed.as_secs() / CLOCK_INTERVAL_SECONDS).min(MAX_CLOCK_INTERVAL_COUNT);
+    let key_floor =
+        NodeRecord { incarnation: 0, ..record.clone() }.compute_next_incarnation(key_index);
+    record.compute_next_incarnation(key_index).max(key_floor + interval_count) + INCARNATION_MARGIN
+}
 
 impl Operator {
     /// Fails if a reachable node has a later or another record of one of `nodes`. A replacement would
@@ -49,8 +65,8 @@ impl Operator {
             }
         };
         let key_index = self.deployment.read_registry()?.get_operator_key_index();
-        let compute_floor =
-            |record: &NodeRecord| record.compute_next_incarnation(key_index) + INCARNATION_MARGIN;
+        let now = SystemTime::now();
+        let compute_floor = |record| compute_incarnation_floor(record, key_index, now);
         Ok(records.iter().map(|record| (record.node, compute_floor(record))).collect())
     }
 
@@ -111,32 +127,6 @@ impl Operator {
     }
 }
 
-impl Deployment {
-    /// Signs each record that is below its node's floor again, with that incarnation. No process may
-    /// have used those records yet. Returns the changed deployment.
-    pub fn raise_incarnations(
-        self,
-        floors: &BTreeMap<NodeId, u64>,
-    ) -> Result<Self, DeploymentError> {
-        if floors.is_empty() {
-            return Ok(self);
-        }
-        let (deployment, _lock) = self.lock_and_reopen()?;
-        let editor = PlacementEditor::open_existing(&deployment)?;
-        let deployment = Self::open(deployment.get_root())?;
-        let (key, _) = deployment.read_current_operator_key()?;
-        let records = deployment.list_records().into_iter().filter_map(|signed| {
-            let incarnation = signed.record.incarnation.max(*floors.get(&signed.record.node)?);
-            Some(
-                NodeRecord { incarnation, ..signed.record }.sign(deployment.get_network_id(), &key),
-            )
-        });
-        deployment.insert_records(records.collect())?;
-        editor.map_or(Ok(()), |mut editor| editor.renew_standbys())?;
-        Ok(deployment)
-    }
-}
-
 impl RegistryAdmin {
     /// Fails if the hub has a record that this directory lacks. A rotation of the operator's key would
     /// take it for a forgery, and shut its node out.
@@ -155,5 +145,34 @@ impl RegistryAdmin {
     pub async fn check_replica_records(&self, chain: ChainId) -> Result<(), DeploymentError> {
         let replicas = Vec::from_iter(list_replicas(GroupId::Chain(chain)));
         Operator::new(self.get_deployment())?.check_records_are_current(&replicas).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::generate_key;
+
+    #[test]
+    fn the_incarnation_floor_increases_with_time_within_the_operator_keys_range() {
+        let record = NodeRecord {
+            node: NodeId::Checker(0),
+            incarnation: 1,
+            address: String::new(),
+            public_address: None,
+            credential: generate_key().get_public_key(),
+        };
+        for key_index in [0, 1] {
+            let floors = [0, 1_800_000_000, 1_800_000_600, 100_000_000_000].map(|seconds| {
+                compute_incarnation_floor(
+                    &record,
+                    key_index,
+                    UNIX_EPOCH + Duration::from_secs(seconds),
+                )
+            });
+            assert!(floors.is_sorted_by(|earlier, later| earlier < later), "{floors:?}");
+            assert_eq!(floors[0], record.compute_next_incarnation(key_index) + INCARNATION_MARGIN);
+            assert_eq!(floors[3] / 1_000_000, key_index as u64);
+        }
     }
 }

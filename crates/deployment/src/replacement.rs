@@ -1,6 +1,6 @@
 //! Issues the records and credentials that replace a node, or all nodes of a dead host.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
@@ -39,11 +39,22 @@ impl Deployment {
         new_host: &str,
         addresses: &HostAddresses,
     ) -> Result<Self, DeploymentError> {
+        self.replace_host_with_floors(old_host, new_host, addresses, &BTreeMap::new())
+    }
+
+    /// As [`Self::replace_host`], but each node in `floors` gets at least that incarnation.
+    pub fn replace_host_with_floors(
+        &self,
+        old_host: &str,
+        new_host: &str,
+        addresses: &HostAddresses,
+        floors: &BTreeMap<NodeId, u64>,
+    ) -> Result<Self, DeploymentError> {
         let (deployment, _lock) = self.lock_and_reopen()?;
         let mut editor = PlacementEditor::open_existing(&deployment)?;
         let deployment = Self::open(deployment.get_root())?;
         if !deployment.has_renamed_host(old_host, new_host, addresses) {
-            deployment.rewrite_bundle(old_host, new_host, addresses, editor.as_mut())?;
+            deployment.rewrite_bundle(old_host, new_host, addresses, floors, editor.as_mut())?;
         }
         editor.map_or(Ok(()), |mut editor| {
             editor.enroll_replacement(old_host, new_host, addresses)
@@ -56,6 +67,7 @@ impl Deployment {
         old_host: &str,
         new_host: &str,
         addresses: &HostAddresses,
+        floors: &BTreeMap<NodeId, u64>,
         editor: Option<&mut PlacementEditor>,
     ) -> Result<(), DeploymentError> {
         let nodes = self.list_host_nodes(old_host)?;
@@ -79,7 +91,7 @@ impl Deployment {
             );
             replacements.push((node, Some(addresses)));
         }
-        self.issue_replacements(replacements)?;
+        self.issue_replacements(replacements, floors)?;
         self.write_prometheus_targets()?;
         let old_directory = self.get_bundle_directory(old_host);
         remove_path(&old_directory.join(layout::REMOVED_CONFIG_FILE))?;
@@ -141,7 +153,7 @@ impl Deployment {
         node: NodeId,
         addresses: Option<NodeAddresses>,
     ) -> Result<SignedNodeRecord, DeploymentError> {
-        self.issue_replacements(vec![(node, addresses)])?;
+        self.issue_replacements(vec![(node, addresses)], &BTreeMap::new())?;
         self.get_record(node)
     }
 
@@ -163,6 +175,7 @@ impl Deployment {
     fn issue_replacements(
         &self,
         replacements: Vec<(NodeId, Option<NodeAddresses>)>,
+        floors: &BTreeMap<NodeId, u64>,
     ) -> Result<(), DeploymentError> {
         let (operator_key, key_index) = self.read_current_operator_key()?;
         self.save_former_addresses(&replacements)?;
@@ -171,7 +184,8 @@ impl Deployment {
             let mut previous = self.get_record(node)?.record;
             previous.incarnation =
                 previous.incarnation.max(standby_incarnations.get(&node).copied().unwrap_or(0));
-            let record = self.write_replacement(&previous, key_index, addresses)?;
+            let mut record = self.write_replacement(&previous, key_index, addresses)?;
+            record.incarnation = record.incarnation.max(floors.get(&node).copied().unwrap_or(0));
             Ok(record.sign(self.get_network_id(), &operator_key))
         });
         self.insert_records(new_records.collect::<Result<_, DeploymentError>>()?)

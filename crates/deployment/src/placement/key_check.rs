@@ -24,7 +24,8 @@ fn may_list_key(config_path: &Path, key: PublicKey) -> Result<bool, DeploymentEr
 
 impl Operator {
     /// Covers every bundle and `member_configs`. Files without the key are accepted only if the running
-    /// nodes lack it too, as after a forced rotation.
+    /// nodes lack it too, as after a forced rotation, or if it is that of an unreachable checker
+    /// without which the attestation threshold is met.
     pub(super) async fn check_signing_keys(
         &self,
         registry: &Registry,
@@ -40,11 +41,19 @@ impl Operator {
                 nodes_without_key.entry(key).or_default().push((node, path));
             }
         }
+        let checkers_with_key = registry
+            .iterate_active_checkers()
+            .filter(|(_, key)| !nodes_without_key.contains_key(key));
+        let is_threshold_met =
+            checkers_with_key.count() >= usize::from(registry.get_attestation_threshold());
         for (key, nodes) in nodes_without_key {
+            let (node, path) = &nodes[0];
             let reports = join_all(nodes.iter().map(|(node, _)| self.fetch_held_keys(*node))).await;
             let reports = Vec::from_iter(reports.into_iter().flatten());
+            if reports.is_empty() && matches!(node, NodeId::Checker(_)) && is_threshold_met {
+                continue;
+            }
             if reports.is_empty() || reports.iter().any(|held_keys| held_keys.contains(&key)) {
-                let (node, path) = &nodes[0];
                 return Err(refuse_change(format!(
                     "the signing_key_files of {} lack the current key {key} of {node}; use the latest \
                      directory, or add that key with `buttonwood add-key`",
