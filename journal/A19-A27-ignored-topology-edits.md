@@ -12,3 +12,6 @@ from the genesis. It still does not read `allocations_file`, which a running net
 **Cost.** A topology must now agree with the addresses that were passed to `replace-host`. Each plan reads the chains' genesis files.
 
 **Test.** `a_plan_refuses_each_edit_that_it_would_ignore`.
+
+**After a retest.** If 0.2.0 had saved such an edit, no `public_address` matched both the placement and the gateway's record (`placement/upgrade_refuses_every_topology.py`).
+The record now decides when they differ, as `a_gateways_record_overrides_a_saved_public_address_that_differs` tests.

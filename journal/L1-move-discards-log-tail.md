@@ -50,3 +50,6 @@ A second tester, also a model, broke the fix in three ways. None lost data.
 | `reboot_during_switch_stops_chains.py` | A restarted peer's gate waited for the stopped process, while the command waited for that peer until its timeout | The first failure, or 20 s, restarts the old processes. The switch is then retried. | `a_peer_that_reboots_at_the_stop_of_a_moved_replica_does_not_wait_for_the_timeout` |
 | `failed_switch_stays_gated.py` | The stop discarded the watermark, so the restarted process waited for the dead peer | The supervisor keeps it when a layout stops a node | `a_replica_that_a_layout_restarts_rejoins_beside_a_dead_peer` |
 | `controller_fences_returned_host.py` | The controller renewed the fence for ever if the standby host had died | It checks a withheld replica only while its new host polls, and lifts the fence when it withdraws one. Without the latter, the script still failed. | `a_returned_replica_is_not_fenced_for_a_replacement_whose_host_is_dead` |
+| `full_standby_fences_returned_host.py`, from a third tester | It also renewed the fence for a standby host that polled with a full disk | The first check waits until the new host has installed the layout that names the replica | The script |
+
+**Still open:** a host that installs that layout but not the next keeps the old process fenced. A timeout was rejected, because a partly installed replacement may start after the fence is lifted.

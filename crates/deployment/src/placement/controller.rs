@@ -221,6 +221,10 @@ impl Round<'_> {
             .all(|host| live_hosts.contains_key(host))
     }
 
+    fn has_live_host(&self, node: NodeId, live_hosts: &Samples) -> bool {
+        self.deployment.get_host_name(node).is_some_and(|host| live_hosts.contains_key(host))
+    }
+
     fn has_polling_host(&self, node: NodeId) -> bool {
         let host = self.deployment.get_host_name(node);
         host.and_then(|host| self.placement.supervisors.get(host))
@@ -235,11 +239,7 @@ impl Round<'_> {
         let mut replicas = Vec::from_iter(released_replicas & &self.placement.withheld_replicas);
         if !replicas.is_empty() {
             let live_hosts = self.collect_samples()?;
-            replicas.retain(|node| {
-                self.deployment
-                    .get_host_name(*node)
-                    .is_some_and(|host| live_hosts.contains_key(host))
-            });
+            replicas.retain(|node| self.has_live_host(*node, &live_hosts));
         }
         Ok(replicas)
     }
@@ -265,8 +265,11 @@ impl Round<'_> {
         released_replicas.retain(|node| candidates.contains(node));
         if !candidates.is_empty() {
             let live_hosts = self.collect_samples()?;
+            // A new host that cannot install its bundle would keep the old process fenced.
             candidates.retain(|node| {
-                released_replicas.contains(node) || self.has_live_peer_hosts(*node, &live_hosts)
+                released_replicas.contains(node)
+                    || (self.has_live_host(*node, &live_hosts)
+                        && self.has_live_peer_hosts(*node, &live_hosts))
             });
         }
         // The check fences the old process, which the group needs while no replacement can start.

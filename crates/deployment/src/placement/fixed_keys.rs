@@ -83,15 +83,24 @@ fn find_edited_address(
     let nodes = deployment.list_host_nodes(&host.name).ok()?;
     let saved = placement.and_then(|placement| placement.find_host(&host.name)).unwrap_or(host);
     // A deployment without a controller has saved no hosts.
-    let expected = join_port(host.public_address.as_ref().unwrap_or(&host.address), 0);
-    let has_other_url = nodes
-        .into_iter()
-        .filter(|node| matches!(node, NodeId::Gateway(_)))
-        .filter_map(|node| deployment.get_record(node).ok()?.record.public_address)
-        .any(|address| !remove_port(&address).eq_ignore_ascii_case(remove_port(&expected)));
+    let gateway_addresses = Vec::from_iter(
+        nodes
+            .into_iter()
+            .filter(|node| matches!(node, NodeId::Gateway(_)))
+            .filter_map(|node| deployment.get_record(node).ok()?.record.public_address),
+    );
+    let matches_records = |spec: &HostSpec| {
+        let expected = join_port(spec.public_address.as_ref().unwrap_or(&spec.address), 0);
+        gateway_addresses.is_empty()
+            || gateway_addresses
+                .iter()
+                .any(|address| remove_port(address).eq_ignore_ascii_case(remove_port(&expected)))
+    };
+    // Release 0.2.0 saved an edited `public_address` without changing the gateways' records.
+    let differs_from_saved = matches_records(saved) && saved.public_address != host.public_address;
     let edits = [
         ("address", !saved.address.eq_ignore_ascii_case(&host.address)),
-        ("public_address", has_other_url || saved.public_address != host.public_address),
+        ("public_address", !matches_records(host) || differs_from_saved),
         ("listen_address", saved.listen_address != host.listen_address),
     ];
     edits.into_iter().find_map(|(key, is_edited)| is_edited.then_some(key))
@@ -127,4 +136,33 @@ fn check_chain_geneses(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TOPOLOGY: &str = r#"chain_count = 1
+controller_address = "10.0.0.9:6000"
+hosts = [
+    { name = "a", zone = "a", address = "10.0.0.1" },
+    { name = "b", zone = "b", address = "10.0.0.2" },
+    { name = "c", zone = "c", address = "10.0.0.3" },
+]
+"#;
+
+    #[test]
+    fn a_gateways_record_overrides_a_saved_public_address_that_differs() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("topology.toml");
+        std::fs::write(&path, TOPOLOGY).unwrap();
+        let root = tempfile::tempdir().unwrap();
+        let deployment = Topology::read(&path).unwrap().generate(root.path()).unwrap();
+        let mut placement = Placement::read(&deployment).unwrap().unwrap();
+        let original = placement.hosting.hosts[0].clone();
+        placement.hosting.hosts[0].public_address = Some("api.example".to_owned());
+        let find_edit = |host| find_edited_address(&deployment, Some(&placement), host);
+        assert_eq!(find_edit(&original), None);
+        assert_eq!(find_edit(&placement.hosting.hosts[0]), Some("public_address"));
+    }
 }
