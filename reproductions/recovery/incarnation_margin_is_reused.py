@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from network import HOSTS, HarnessError, log, run_test
@@ -51,6 +52,9 @@ def replace_host(network, new_name, suffix, is_killed=False):
 
 def test_recovery(network, is_control):
     is_interrupted = "--interrupted" in sys.argv
+    # Both commands must run within one of the 10-minute intervals by which the margin rises.
+    remaining_seconds = -time.time() % 600
+    time.sleep(remaining_seconds if remaining_seconds < 90 else 0)
     network.create()
     network.gateways = network.gateways[:1]
     saved = shutil.copytree(network.deployment, network.directory / "saved")

@@ -1,0 +1,7 @@
+# H34: two copies of a deployment skip to the same incarnation
+
+**Found by** an independent tester, a model. **Open** after one attempt. `recovery/incarnation_margin_is_reused.py` is its expected failure.
+
+If no node answers, `replace-host` skips incarnations, as [the fix of L10](L10-reused-incarnation.md) describes. Two copies that both did so issued the same one, the replicas refused
+the second process, and `accept-loss` timed out. The margin now rises every 10 minutes, so only commands within one interval collide. A random margin was rejected, because the later
+replacement would get the lower incarnation half of the time.
