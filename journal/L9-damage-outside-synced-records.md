@@ -14,7 +14,7 @@
 So a batch also ends with a random salt of its log.
 
 **Cost.** The data format has version 2. A batch takes at least 4 KiB, so segments fill sooner. To bound the log, an entry counts as at least 1 KiB towards a
-flush, so a quiet chain flushes more often. `retained_log_bytes` still counts no padding. The effect on speed was not measured.
+flush, so a quiet chain flushes more often. `retained_log_bytes` still counts no padding. [With the other fixes](cost-of-fixes.md), the peak writes 10% more.
 
 **A test that failed.** `four_consecutive_paused_checkers_delay_a_withdrawal_by_less_than_450_ms` took 476 ms after this change, and 396 ms before it. Four of 24
 seeds were about 100 ms slower than the rest. The timing fitted a second hedge, for a paused checker whose connection was open. Further hedges now wait 40 ms

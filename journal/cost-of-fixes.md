@@ -7,5 +7,8 @@ Every run passed every check. Other guests shared the host, and the p99 follows 
 |---|---|---|---|
 | `71e131e` (0.2.0) | 188, 136, 149 | 2.07, 2.04, 2.11 | 9,932, 9,973, 10,016 |
 | `6dae98a`, which lacks the padding of log batches | 144, 214, 138 | 2.31, 2.19, 2.30 | 10,010, 9,898, 9,932 |
+| `71e131e`, in a second comparison | 133, 134, 133 | 1.95, 2.02, 2.00 | 9,928, 9,902, 9,911 |
+| `1c1b906` | 133, 143, 132 | 2.24, 2.36, 2.24 | 10,899, 10,959, 10,906 |
 
-The hub's added CPU is probably the confirmation of checkpoints (L7). The fixes were measured only together.
+In the second comparison, all nodes together took 15.6 to 16.3 cores instead of 14.7 to 14.9.
+The hub's added CPU is probably the confirmation of checkpoints (L7), and the added writes the padding of log batches (L9). The fixes were measured only together.

@@ -1,0 +1,25 @@
+"""CLI-16: with `--destination 1`, a row with 2 under `Recipient ledger` is paid on chain 1.
+
+The control names the column `Recipient network`.
+"""
+
+from devnet import ALICE_KEY, Devnet, run_main
+
+HEADERS = ["Recipient ledger", "To ledger", "Target ledger", "Beneficiary ledger"]
+
+
+def run_test(is_control):
+    with Devnet(chain_count=3) as devnet:
+        misdirected = []
+        for index, header in enumerate(["Recipient network"] if is_control else HEADERS):
+            recipient = devnet.create_wallet(f"recipient-{index}.key")
+            text = f"Source ledger;{header};recipient;token;amount\n0;2;{recipient};DEV0;10\n"
+            (devnet.directory / "payouts.csv").write_text(text)
+            options = ["--destination", 1, "--file", "payouts.csv", "--name", index]
+            devnet.run_command("transfer", "--key", ALICE_KEY, "--chain", 0, *options)
+            if devnet.get_balance(1, recipient, "DEV0"):
+                misdirected.append(header)
+        return not misdirected, f"expected no credit on chain 1 for a row to chain 2, got one under {misdirected}"
+
+
+run_main(run_test, __doc__)
