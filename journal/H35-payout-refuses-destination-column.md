@@ -1,6 +1,10 @@
-# H35: a payout refuses a destination's column
+# H35: a payout refused a destination's column
 
-**Found by** an independent tester, a model. **Open**, with no fix attempted. Expected failures: `cli/payout_refuses_destination_column.py`.
+**Found by** an independent tester, a model. A column such as `dst_chain_id` or `Deposit network` that agreed with `--destination` was refused as another source.
 
-A column such as `dst_chain_id` or `Deposit network` that agrees with `--destination` is refused as another source. The widened fix of L2 caused it: a header that names a chain
-counts as the source's unless it has a known word for a destination. That fix is kept, because an ignored source column pays rows twice.
+**Cause.** Since the widened fix of L2, a header that names a chain counted as the source's unless it had one of a few words.
+
+**Fix.** With [L21](L21-payout-ignores-columns.md), a column that names the recipient's side is compared with the row's destination, and more words name that side.
+Under a header that names neither side, such a column is still refused. It has both readings, and the other one pays rows twice.
+
+**Test.** `a_destination_column_is_compared_with_the_destination`.

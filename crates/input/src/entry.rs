@@ -43,7 +43,7 @@ pub struct EntryOptions {
     pub default_token: Option<TokenId>,
     /// Without it, amounts such as `1,000` and `1.000` are refused.
     pub decimal_separator: Option<DecimalSeparator>,
-    /// The paying wallet. A row that names another sender is refused.
+    /// The paying wallet. A row that names another sender, or without it any sender, is refused.
     pub sender: Option<Address>,
 }
 
@@ -57,7 +57,7 @@ pub struct EntryParser<'a> {
     chain_like_columns: Vec<usize>,
     /// The unread columns whose names have one of [`TOKEN_WORDS`].
     token_like_columns: Vec<usize>,
-    payer_columns: Option<PayerColumns>,
+    payer_columns: Option<PayerColumns<'a>>,
 }
 
 fn get_marked_cell(cells: &StringRecord, column: Option<usize>) -> &str {
@@ -122,11 +122,12 @@ impl<'a> EntryParser<'a> {
         })
     }
 
-    /// For payments from `source`: also refuses a row that names another source or sender.
+    /// For payments from `source`: also refuses a row whose other cells contradict its payment.
     /// `chains` are those of the registry.
     pub fn with_source(self, source: ChainId, chains: impl IntoIterator<Item = ChainId>) -> Self {
         let payer_columns = Some(PayerColumns::new(
             self.sheet,
+            self.tokens,
             source,
             chains.into_iter().collect(),
             self.options.sender,
@@ -138,7 +139,8 @@ impl<'a> EntryParser<'a> {
         self.check_cell_boundaries(row).map_err(|error| vec![error])?;
         let entry = self.parse_cells(&row.cells);
         let payer_columns = self.payer_columns.as_ref();
-        match payer_columns.and_then(|columns| columns.find_error(&self.sheet.header, &row.cells)) {
+        match payer_columns.and_then(|columns| columns.find_error(&row.cells, entry.as_ref().ok()))
+        {
             Some(error) => Err([vec![error], entry.err().unwrap_or_default()].concat()),
             None => entry,
         }

@@ -1,49 +1,81 @@
-//! Compares the columns that name a payment's source or sender with the chain and wallet that pay.
+//! Refuses a payout row if a column that is not read contradicts its payment.
+//!
+//! The contents decide: under any header, an address must be the sender, a registered chain the
+//! source, and a listed token the row's token. A known word in the header only selects another
+//! comparison or exempts the column, so a word that the lists lack causes a refusal, not a payment.
 
 use std::collections::BTreeSet;
 
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Address, ChainId};
+use buttonwood_protocol::{Address, ChainId, TokenId, TokenList};
 use csv::StringRecord;
 
 use crate::entry::{get_cell, parse_chain_cell};
-use crate::sheet::{contains_address, normalize_name};
-use crate::{Sheet, refuse_value};
+use crate::sheet::{is_blank, iterate_addresses, normalize_name};
+use crate::token::TokenCellParser;
+use crate::{Entry, Sheet, refuse_value};
 
-/// A column whose name has one of these may name the payer.
-const PAYER_WORDS: &[&str] =
-    &["from", "origin", "payer", "paying", "sender", "sending", "source", "src"];
+const PAYER_WORDS: &[&str] = &[
+    "debit", "from", "funding", "origin", "payer", "paying", "sender", "sending", "source", "src",
+    "withdraw",
+];
 /// These only contain one of [`PAYER_WORDS`].
 const UNRELATED_WORDS: &[&str] = &["original", "resource"];
+const RECIPIENT_WORDS: &[&str] =
+    &["beneficiary", "credit", "deposit", "dest", "dst", "payee", "receiv", "recipient", "target"];
+/// These name the recipient only together with one of [`CHAIN_WORDS`].
+const RECIPIENT_CHAIN_WORDS: &[&str] = &["address", "customer"];
 const CHAIN_WORDS: &[&str] = &["blockchain", "chain", "network"];
 /// It may mean a chain or an accounting ledger.
 const LEDGER_WORD: &str = "ledger";
-/// With one of these and none of [`PAYER_WORDS`], a chain's column holds the destination or a fee.
-const NON_SOURCE_WORDS: &[&str] =
-    &["beneficiary", "cost", "credit", "dest", "fee", "payee", "receiv", "recipient", "target"];
 /// These do not change what a column holds.
 const FILLER_WORDS: &[&str] = &[
-    "code", "funding", "index", "name", "number", "paid", "pay", "send", "sent", "transfer", "id",
-    "no", "nr", "of",
+    "code", "index", "name", "number", "paid", "pay", "send", "sent", "transfer", "id", "no", "nr",
+    "of",
 ];
+/// A column whose name starts with this word is never compared.
+const NOTE_WORD: &str = "note";
+/// Nor is a column with one of these names.
+const FREE_TEXT_NAMES: &[&str] = &["comment", "description", "error", "memo", "remark"];
+/// A column whose name has only these words holds neither chains nor tokens.
+const METADATA_WORDS: &str = "\
+    # amount at batch bonus category center centre client code cost count country created customer \
+    date day department dept discount due employee first grade gross group hour id index invoice \
+    item last level line month name net no nr num number order payment period po position price \
+    priority project qty quantity quarter rank rate ref reference row salary seq sequence serial \
+    staff status supplier tax team ticket tier time total type unit user vat vendor week year";
 
-/// The cells of a column, other than addresses, that must be the source chain.
-#[derive(Clone, Copy)]
+/// The side of a payment that a column's name refers to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ColumnRole {
+    Payer,
+    Recipient,
+    Unknown,
+}
+
+/// The cells of a column that are chains.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum ChainCells {
+    /// Every cell other than an address.
     All,
-    /// The numbers of registered chains. Other text, such as a date or a customer number, is a note.
+    /// Those whose only number is a registered chain, such as `2 (main)`.
+    LabelledNumbers,
+    /// The numbers of registered chains. Other text, such as a date or `INV-2`, is a note.
     Numbers,
     None,
 }
 
 #[derive(Clone, Copy)]
 struct ColumnChecks {
+    role: ColumnRole,
     chain_cells: ChainCells,
-    /// Whether an address in the column must be the sender.
-    may_name_sender: bool,
+    may_name_token: bool,
 }
 
-pub(crate) struct PayerColumns {
+pub(crate) struct PayerColumns<'a> {
+    sheet: &'a Sheet<'a>,
+    tokens: &'a TokenList,
+    token_cells: TokenCellParser<'a>,
     source: ChainId,
     chains: BTreeSet<ChainId>,
     sender: Option<Address>,
@@ -54,67 +86,191 @@ fn remove_words(text: &str, words: &[&str]) -> String {
     words.iter().fold(text.to_owned(), |text, word| text.replace(word, ""))
 }
 
-fn classify_column(name: &str, has_destination_column: bool) -> Option<ColumnChecks> {
-    let name = remove_words(name, UNRELATED_WORDS);
-    let [has_payer_word, has_chain_word] =
-        [PAYER_WORDS, CHAIN_WORDS].map(|words| words.iter().any(|word| name.contains(word)));
-    let has_ledger_word = name.contains(LEDGER_WORD);
-    let other_words =
-        remove_words(&name, &[PAYER_WORDS, CHAIN_WORDS, &[LEDGER_WORD], FILLER_WORDS].concat());
-    let has_non_source_word =
-        other_words == "to" || NON_SOURCE_WORDS.iter().any(|word| name.contains(word));
-    let chain_cells = match (has_payer_word, has_chain_word, !other_words.is_empty()) {
-        _ if name == "source" => ChainCells::All,
-        (true, true, false) => ChainCells::All,
-        (true, false, true) if !has_ledger_word => ChainCells::None,
-        (false, false, _) if !has_ledger_word => return None,
-        (false, ..) if has_non_source_word => return None,
-        // `EntryParser` compares this column with the default destination.
-        (false, true, false) if !has_destination_column => return None,
-        _ => ChainCells::Numbers,
-    };
-    Some(ColumnChecks { chain_cells, may_name_sender: has_payer_word })
+/// Returns the words of `Invoice no.`, `invoice_no` or `invoiceNo` in lowercase.
+fn split_words(name: &str) -> Vec<String> {
+    let (mut text, mut is_after_lowercase) = (String::new(), false);
+    for character in name.chars() {
+        if is_after_lowercase && character.is_uppercase() {
+            text.push(' ');
+        }
+        text.extend(character.to_lowercase());
+        is_after_lowercase = character.is_lowercase();
+    }
+    let is_separator = |character: char| character.is_ascii() && !character.is_ascii_alphabetic();
+    match text.trim() {
+        "#" => vec!["#".to_owned()],
+        text => text.split(is_separator).filter(|word| !word.is_empty()).map(Into::into).collect(),
+    }
 }
 
-impl PayerColumns {
+/// Also accepts the plural of `expected`.
+fn matches_word(word: &str, expected: &str) -> bool {
+    word == expected || word.strip_suffix('s') == Some(expected)
+}
+
+fn classify_column(name: &str, has_destination_column: bool) -> Option<ColumnChecks> {
+    let words = split_words(name);
+    let name = remove_words(&normalize_name(name), UNRELATED_WORDS);
+    if words.first().is_some_and(|word| matches_word(word, NOTE_WORD))
+        || FREE_TEXT_NAMES.iter().any(|expected| matches_word(&name, expected))
+    {
+        return None;
+    }
+    let has_word = |words: &[&str]| words.iter().any(|word| name.contains(word));
+    let (has_payer_word, has_chain_word) = (has_word(PAYER_WORDS), has_word(CHAIN_WORDS));
+    let names_only_chain = has_chain_word
+        && remove_words(&name, &[PAYER_WORDS, CHAIN_WORDS, FILLER_WORDS].concat()).is_empty();
+    let has_recipient_word = has_word(RECIPIENT_WORDS)
+        || [words.first(), words.last()].into_iter().flatten().any(|word| word == "to")
+        || (has_chain_word && has_word(RECIPIENT_CHAIN_WORDS));
+    let role = match (has_payer_word, has_recipient_word) {
+        (true, false) => ColumnRole::Payer,
+        (false, true) => ColumnRole::Recipient,
+        (false, false) if names_only_chain && !has_destination_column => ColumnRole::Recipient,
+        _ => ColumnRole::Unknown,
+    };
+    let is_metadata_word =
+        |word: &String| METADATA_WORDS.split(' ').any(|expected| matches_word(word, expected));
+    let is_metadata = words
+        .last()
+        .is_some_and(|last| matches_word(last, "fee") || words.iter().all(is_metadata_word));
+    let chain_cells = if is_metadata {
+        ChainCells::None
+    } else if name == "source" || (has_payer_word && names_only_chain) {
+        ChainCells::All
+    } else if has_chain_word || name.contains(LEDGER_WORD) {
+        ChainCells::LabelledNumbers
+    } else {
+        ChainCells::Numbers
+    };
+    Some(ColumnChecks { role, chain_cells, may_name_token: !is_metadata })
+}
+
+fn read_chain(text: &str, chain_cells: ChainCells) -> Option<ChainId> {
+    let text = remove_words(&text.to_lowercase(), CHAIN_WORDS).replace(LEDGER_WORD, "");
+    let number = match chain_cells {
+        ChainCells::None => return None,
+        ChainCells::LabelledNumbers => {
+            text.trim_matches(|character: char| !character.is_ascii_digit())
+        }
+        ChainCells::All | ChainCells::Numbers => text.trim_start_matches([' ', '-', '_', '#']),
+    };
+    parse_chain_cell(number).ok()
+}
+
+/// Returns whether `text` has the form of a token id, or of a currency code such as `EUR`.
+fn has_token_form(text: &str) -> bool {
+    let is_code =
+        (3..=4).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_uppercase());
+    is_code || text.parse::<TokenId>().is_ok_and(|token| token.to_string() == text)
+}
+
+impl<'a> PayerColumns<'a> {
     pub fn new(
-        sheet: &Sheet,
+        sheet: &'a Sheet<'a>,
+        tokens: &'a TokenList,
         source: ChainId,
         chains: BTreeSet<ChainId>,
         sender: Option<Address>,
     ) -> Self {
-        let columns = sheet.header.iter().enumerate().filter_map(|(index, name)| {
-            Some((index, classify_column(&normalize_name(name), sheet.columns.chain.is_some())?))
-        });
-        Self { source, chains, sender, columns: columns.collect() }
+        let unread = (0..sheet.header.len()).filter(|index| !sheet.columns.contains(*index));
+        let columns = Vec::from_iter(unread.filter_map(|index| {
+            let mut checks = classify_column(&sheet.header[index], sheet.columns.chain.is_some())?;
+            if (checks.role, checks.chain_cells) == (ColumnRole::Unknown, ChainCells::Numbers)
+                && holds_other_numbers(sheet, index, &chains)
+            {
+                checks.chain_cells = ChainCells::None;
+            }
+            Some((index, checks))
+        }));
+        let token_cells = TokenCellParser::new(tokens);
+        Self { sheet, tokens, token_cells, source, chains, sender, columns }
     }
 
-    pub fn find_error(&self, header: &StringRecord, cells: &StringRecord) -> Option<ApiError> {
+    /// `entry` is the payment of `cells`, if they are valid.
+    pub fn find_error(&self, cells: &StringRecord, entry: Option<&Entry>) -> Option<ApiError> {
         self.columns.iter().find_map(|&(index, checks)| {
-            let text = get_cell(cells, Some(index));
+            let text = Some(get_cell(cells, Some(index))).filter(|text| !text.is_empty())?;
+            let expected = match iterate_addresses(text).next() {
+                Some(_) => self.compare_addresses(text, checks.role, entry),
+                None => self
+                    .compare_chain(text, checks, cells, entry)
+                    .or_else(|| self.compare_token(text, checks, cells, entry?)),
+            }?;
+            let name = &self.sheet.header[index];
             let cause = format!(
-                "is not the paying {}; move the row to another file, or rename the column if it \
-                 means something else",
-                self.describe_mismatch(text, checks)?
+                "is not {expected}; correct the row or move it to another file, or start the \
+                 column's name with {NOTE_WORD:?} if it means something else"
             );
-            Some(refuse_value(&format!("in the column {:?},", &header[index]), text, &cause))
+            Some(refuse_value(&format!("in the column {name:?},"), text, &cause))
         })
     }
 
-    /// Names the chain or wallet that `text` contradicts.
-    fn describe_mismatch(&self, text: &str, checks: ColumnChecks) -> Option<String> {
-        if checks.may_name_sender && contains_address(text) {
-            let sender = self.sender.filter(|sender| text.parse().ok() != Some(*sender))?;
-            return Some(format!("wallet {sender}"));
-        }
-        let number = remove_words(&text.to_lowercase(), CHAIN_WORDS).replace(LEDGER_WORD, "");
-        let chain = parse_chain_cell(number.trim_start_matches([' ', '-', '_', '#']));
-        let is_other_chain = match (checks.chain_cells, chain) {
-            (ChainCells::None, _) | (ChainCells::Numbers, Err(_)) => false,
-            (ChainCells::Numbers, Ok(chain)) if !self.chains.contains(&chain) => false,
-            (_, Ok(chain)) => chain != self.source,
-            (ChainCells::All, Err(_)) => !text.is_empty(),
+    /// Names the wallet that an address in `text` contradicts.
+    fn compare_addresses(
+        &self,
+        text: &str,
+        role: ColumnRole,
+        entry: Option<&Entry>,
+    ) -> Option<String> {
+        let (name, expected) = match (role, self.sender) {
+            (ColumnRole::Recipient, _) => ("recipient", entry?.address),
+            (_, Some(sender)) => ("paying wallet", sender),
+            (_, None) => return Some("known to be the paying wallet: `sender` is None".to_owned()),
         };
-        is_other_chain.then(|| format!("chain {}", self.source))
+        iterate_addresses(text)
+            .any(|address| address.parse().ok() != Some(expected))
+            .then(|| format!("the {name} {expected}"))
     }
+
+    /// Names the chain that `text` contradicts.
+    fn compare_chain(
+        &self,
+        text: &str,
+        ColumnChecks { role, chain_cells, .. }: ColumnChecks,
+        cells: &StringRecord,
+        entry: Option<&Entry>,
+    ) -> Option<String> {
+        let chain = read_chain(text, chain_cells);
+        if chain_cells != ChainCells::All && !self.chains.contains(&chain?) {
+            return None;
+        }
+        if role != ColumnRole::Recipient && chain != Some(self.source) {
+            return Some(format!("the paying chain {}", self.source));
+        }
+        let may_be_destination = role == ColumnRole::Recipient
+            || (role == ColumnRole::Unknown
+                && get_cell(cells, self.sheet.columns.chain).is_empty());
+        let destination = entry?.chain;
+        (may_be_destination && chain != Some(destination))
+            .then(|| format!("the destination {destination}"))
+    }
+
+    /// Names the token that `text` contradicts.
+    fn compare_token(
+        &self,
+        text: &str,
+        checks: ColumnChecks,
+        cells: &StringRecord,
+        entry: &Entry,
+    ) -> Option<String> {
+        let token = self.token_cells.parse_cell(text).ok();
+        let is_token = token.is_some_and(|token| self.tokens.get_listing(token).is_some())
+            || (get_cell(cells, self.sheet.columns.token).is_empty() && has_token_form(text));
+        (checks.may_name_token && is_token && token != Some(entry.token))
+            .then(|| format!("the row's token {}", entry.token))
+    }
+}
+
+/// Returns whether most numbers in `column` are not in `chains`, or it is an unnamed row counter.
+fn holds_other_numbers(sheet: &Sheet, column: usize, chains: &BTreeSet<ChainId>) -> bool {
+    let numbers = Vec::from_iter(
+        sheet
+            .iterate_rows()
+            .filter_map(|row| read_chain(get_cell(&row.cells, Some(column)), ChainCells::Numbers)),
+    );
+    let chain_count = numbers.iter().filter(|number| chains.contains(number)).count();
+    let counts_from = |start| numbers.iter().zip(start..).all(|(number, index)| number.0 == index);
+    2 * chain_count < numbers.len()
+        || (column == 0 && is_blank(&sheet.header[0]) && (counts_from(0) || counts_from(1)))
 }

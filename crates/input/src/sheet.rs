@@ -58,9 +58,13 @@ pub struct Sheet<'a> {
     has_short_rows: OnceLock<bool>,
 }
 
-pub(crate) fn contains_address(text: &str) -> bool {
+pub(crate) fn iterate_addresses(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| !character.is_ascii_alphanumeric())
-        .any(|word| word.len() >= MIN_ADDRESS_LENGTH && word[..3].eq_ignore_ascii_case("bw1"))
+        .filter(|word| word.len() >= MIN_ADDRESS_LENGTH && word[..3].eq_ignore_ascii_case("bw1"))
+}
+
+fn contains_address(text: &str) -> bool {
+    iterate_addresses(text).next().is_some()
 }
 
 /// Returns whether `cell` has a line break, and an address that is not all of its text.

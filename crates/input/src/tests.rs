@@ -263,3 +263,51 @@ fn a_row_of_another_source_or_sender_is_refused() {
         ("from;sender;resource;to;amount\n2027-01-01;Ann;7;@;1", "1 0:0 10000"),
     ]);
 }
+
+#[test]
+fn a_contradicting_cell_is_refused_under_any_header() {
+    let other_wallet = Address([3; 20]).to_string();
+    let labelled_wallet = format!("Treasury ({other_wallet})");
+    for name in ["Debit account", "Paid by", "Recipient ledger", "Customer shard", "Сеть", "x", ""]
+    {
+        for cell in [&other_wallet, &labelled_wallet, "2", "2.0", "Chain 2", "tin", "0:75"] {
+            let explicit = format!("{name};destination;to;token;amount\n{cell};1;@;GOLD;1");
+            check_refusals(&[&explicit, &format!("{name};to;amount\n{cell};@;1")], "in the column");
+        }
+    }
+    check_refusals(&["Ziel;to;amount\n2;@;1\n-;@;1\n-;@;1\n99;@;1"], "in the column");
+    check_refusals(&["Moneda;to;amount\nEUR;@;1", "x;to;amount\n0:7;@;1"], "the row's token");
+}
+
+#[test]
+fn a_cell_under_an_unknown_header_must_agree_with_each_reading() {
+    check_refusals(&["Kette;to;amount\n0;@;1"], "is not the destination 1");
+    check_refusals(&["Kette;to;amount\n1;@;1"], "is not the paying chain 0");
+    check_refusals(&["Konto;to;amount\n@;@;1"], "is not the paying wallet");
+    let text = format!("Kette;Konto;Moneda;destination;to;amount\n0;{SENDER};GOLD;1;@;1");
+    check_readings(&[(&text, "1 0:0 10000")]);
+}
+
+#[test]
+fn a_destination_column_is_compared_with_the_destination() {
+    for name in ["dst_chain_id", "Deposit network", "Customer chain", "To wallet chain", "toLedger"]
+    {
+        check_readings(&[(&format!("{name};to;amount\n1;@;1"), "1 0:0 10000")]);
+        let text = format!("{name};destination;to;amount\n0;1;@;1");
+        check_refusals(&[&text], "is not the destination 1");
+    }
+}
+
+#[test]
+fn ordinary_extra_columns_are_ignored() {
+    let other_wallet = Address([3; 20]);
+    for text in [
+        "#;row;Invoice no.;employeeId;Hours;Name;to;token;amount\n2;2;2;2;2;Tin;@;GOLD;1",
+        "Rechnung;to;amount\n2;@;1\n3;@;1\n4;@;1",
+        "Rechnung;Datum;to;amount\nINV-2;2.1.2027;@;1",
+        ";to;amount\n0;@;1\n1;@;1",
+        &format!("Memo;Note: floor;to;amount\nrefund for {other_wallet};2;@;1"),
+    ] {
+        check_readings(&[(text, "1 0:0 10000")]);
+    }
+}
