@@ -113,13 +113,30 @@ async function readLineHash(hashes: FileHandle, offset: number, height: string) 
 
 /** For a line without a hash: returns that of its epoch, if that still has the line's deposits. */
 async function fetchLineHash(client: Client, chain: number, line: StoredLine) {
-  for await (const epoch of client.subscribeDeposits({ chain, fromHeight: BigInt(line.height) })) {
+  const fromHeight = BigInt(line.height);
+  const { header } = await client.getCertificate(chain);
+  if (header.height < fromHeight) {
+    const reason = `chain ${chain} is at height ${header.height}, below the journal's ${fromHeight}`;
+    throw new ButtonwoodError("HISTORY_CHANGED", reason);
+  }
+  for await (const epoch of client.subscribeDeposits({ chain, fromHeight })) {
     const certified = new Set(epoch.deposits.map(formatJson));
     if (line.deposits.every((deposit) => certified.has(formatJson(deposit))))
       return epoch.headerHash;
     break;
   }
   const reason = `epoch ${line.height} lacks a deposit of the journal's last line`;
+  throw new ButtonwoodError("HISTORY_CHANGED", reason);
+}
+
+/** Throws if another feed has completed a line at `offset` that is not `line`. */
+async function checkExistingLine(journal: FileHandle, offset: number, line: string): Promise<void> {
+  const { size } = await journal.stat();
+  if (size <= offset || (await findLineStart(journal, size)) <= offset) return;
+  const expected = Buffer.from(`${line}\n`);
+  const { buffer } = await journal.read(Buffer.alloc(expected.length), 0, expected.length, offset);
+  if (buffer.equals(expected)) return;
+  const reason = `--journal-file has another line at byte ${offset}; its feed had other wallets, or a recovery has discarded its epoch`;
   throw new ButtonwoodError("HISTORY_CHANGED", reason);
 }
 
@@ -159,10 +176,11 @@ async function runFeed(): Promise<never> {
         const { height, headerHash } = epoch;
         const deposits = epoch.deposits.filter(({ recipient }) => wallets.has(recipient));
         if (deposits.length > 0 || height % CURSOR_INTERVAL_EPOCHS === 0n) {
+          const line = formatJson({ network, chain, height, deposits } satisfies JournalLine);
+          await checkExistingLine(journal, offset, line);
           // The hash is durable first, so a crash leaves no line without one.
           if (headerHash) await writeLine(hashes, offset, `${height} ${headerHash}`);
-          const line: JournalLine = { network, chain, height, deposits };
-          offset = await writeLine(journal, offset, formatJson(line));
+          offset = await writeLine(journal, offset, line);
         }
         fromHeight = height + 1n;
         previousHash = headerHash;

@@ -15,6 +15,7 @@ import {
   verifyEpochTransfers,
 } from "./protocol/receipts.js";
 import {
+  certificateCoder,
   certifiedEpochCoder,
   type ChainGenesis,
   type EpochHeader,
@@ -24,6 +25,8 @@ import { checkBigint, decodeValue, parseHex } from "./protocol/values.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_GENESIS_BYTES = 2 ** 30;
+/** The latest certificate of a paused chain may never arrive. */
+const CURSOR_CHECK_TIMEOUT_MS = 5000;
 
 export interface SubscribeOptions extends CallOptions {
   chain: number;
@@ -60,6 +63,12 @@ interface Subscription {
   controller: AbortController;
 }
 
+/** The last epoch that was read. */
+interface Cursor {
+  height: bigint;
+  hash: Uint8Array | undefined;
+}
+
 export class EpochReader {
   readonly #caller: Caller;
   readonly #verifier: Verifier;
@@ -81,8 +90,13 @@ export class EpochReader {
     const firstHash =
       previousHash === undefined ? undefined : parseHex("previousHash", previousHash, 32);
     let subscription: Subscription | undefined;
+    const getCursor = (): Cursor =>
+      previous
+        ? { height: previous.height, hash: hashHeader(previous) }
+        : { height: options.fromHeight - 1n, hash: firstHash };
     const receivePage = async (service: Service, signal: AbortSignal) => {
-      const fromHeight = previous ? previous.height + 1n : options.fromHeight;
+      const cursor = getCursor();
+      const fromHeight = cursor.height + 1n;
       if (subscription?.service !== service || subscription.controller.signal.aborted) {
         subscription?.controller.abort();
         subscription = openSubscription(service, kind, chain, fromHeight);
@@ -97,7 +111,7 @@ export class EpochReader {
         const page = await this.#verifier.verify(service, (registry) =>
           response.value.epochs.map(({ encoded }) => verifyEpochTransfers(registry, kind, encoded)),
         );
-        checkConsecutive(page, chain, fromHeight, previous ? hashHeader(previous) : firstHash);
+        checkConsecutive(page, chain, fromHeight, cursor.hash);
         return page;
       } catch (error) {
         controller.abort();
@@ -107,12 +121,45 @@ export class EpochReader {
     try {
       for (;;) {
         const page = await this.#caller.call(receivePage, { ...options, isDownload: true });
+        if (page.length === 0 && subscription)
+          await this.#checkCursor(subscription.service, getCursor(), options);
         previous = page.at(-1)?.certificate.header ?? previous;
         yield page;
       }
     } finally {
       subscription?.controller.abort();
     }
+  }
+
+  /**
+   * After a recovery, a subscription gets only heartbeats until the chain passes `cursor` again. A
+   * failed read decides nothing: the next heartbeat repeats it.
+   */
+  async #checkCursor(
+    service: Service,
+    { height, hash }: Cursor,
+    { chain, signal }: SubscribeOptions,
+  ): Promise<void> {
+    if (!hash) return;
+    const latest = await service
+      .getCertificate({ chain }, { timeoutMs: CURSOR_CHECK_TIMEOUT_MS, ...(signal && { signal }) })
+      .then(({ encoded }) =>
+        this.#verifier.verify(service, (registry) => {
+          const certificate = decodeValue(certificateCoder, encoded);
+          registry.verifyCertificate(certificate);
+          return certificate.header;
+        }),
+      )
+      .catch(() => undefined);
+    if (latest?.chain !== chain || latest.height > height) return;
+    // Each recovery retires a key. Without one, a lower certificate is merely outdated.
+    const isDiscarded =
+      latest.height < height
+        ? this.#verifier.registry.hasRetiredAggregatorKey
+        : !equalBytes(hashHeader(latest), hash);
+    if (!isDiscarded) return;
+    const reason = `chain ${chain} is at height ${latest.height}, and lacks the epoch ${height} that was read before; a recovery may have discarded that one`;
+    throw new ButtonwoodError("HISTORY_CHANGED", reason);
   }
 
   async *readTransfers(

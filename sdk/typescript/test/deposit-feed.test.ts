@@ -213,3 +213,27 @@ test("the feed stops on a journal of a discarded history", async () => {
     assert.equal(await readFile(journalFile, "utf8"), contents);
   }
 });
+
+test("the feed stops on a line without a hash that is above the chain's height", async () => {
+  const line = { network: devnet.networkId, chain: 1, height: "1000000000", deposits: [] };
+  await writeFile(journalFile, `${JSON.stringify(line)}\n`);
+  await writeFile(walletsFile, alice.address);
+  const feed = runProgram(process.execPath, listFeedArguments(1), { timeout: 60_000 });
+  await assert.rejects(feed, /HISTORY_CHANGED/);
+});
+
+test("the feed never overwrites another feed's complete line", async () => {
+  const recipient = await generateAddress();
+  await writeFile(walletsFile, recipient);
+  await writeFile(journalFile, "");
+  const feed = runProgram(process.execPath, listFeedArguments(1), { timeout: 60_000 });
+  const exited = assert.rejects(feed, /HISTORY_CHANGED/);
+  const action = { kind: "transfer", recipient, token: "1:0", amount: 1n } as const;
+  await client.submit(await client.signAction(alice, 1, action));
+  await waitUntil("the first deposit", async () => (await readDeposits()).length === 1);
+  const otherLine = JSON.stringify({ height: "1000000000", deposits: [] });
+  await appendFile(journalFile, `${otherLine}\n`);
+  await client.submit(await client.signAction(alice, 1, action));
+  await exited;
+  assert.equal((await readCompleteLines()).at(-1), otherLine);
+});

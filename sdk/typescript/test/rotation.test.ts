@@ -83,3 +83,11 @@ test("all receipts of a batch verify with the registry at its end", async (conte
     verifyOperationReceipt(client.registry, receipts[index]?.encoded ?? assert.fail(), signed);
   }
 });
+
+test("a stream stops if a key was retired and its last epoch is above the chain", async () => {
+  await rotateKey("aggregator", "recovery.key");
+  const client = await Client.connect(devnet);
+  const cursor = { chain: 1, fromHeight: 1_000_000_000n, previousHash: "00".repeat(32) };
+  const epochs = client.subscribeDeposits({ ...cursor, signal: AbortSignal.timeout(60_000) });
+  await assert.rejects(epochs.next(), { code: "HISTORY_CHANGED", retriable: false });
+});

@@ -97,6 +97,10 @@ export class Registry {
     return this.#operatorKey;
   }
 
+  get hasRetiredAggregatorKey(): boolean {
+    return this.#retiredPeriods.length > 0;
+  }
+
   /** Counts the operator's retired keys. */
   get operatorKeyIndex(): number {
     return this.#operatorKeyIndex;
