@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use buttonwood_delivery::{ClaimSink, MAX_RELAYER_OUTAGE};
-use buttonwood_messages::health::{DeliveryReport, MAX_HEALTHY_LAG_MS};
-use buttonwood_protocol::{ChainId, Gap};
+use buttonwood_messages::health::{DeliveryReport, FindGapStart, MAX_HEALTHY_LAG_MS};
+use buttonwood_protocol::{ChainId, Gap, Position};
 
 use crate::EpochCadence;
 use crate::sequencer::{Chain, MISSING_KEY_REASON, Sequencer};
@@ -51,6 +51,9 @@ pub async fn build_delivery_report(sequencer: &Sequencer) -> DeliveryReport {
         false => cursors.get(&source).copied().unwrap_or_default(),
     });
     let (exit_ends, held_ranges) = chain.publisher.list_exit_ends();
+    let mut unscanned_positions =
+        chain.metrics.delivery.list_full_scans(Duration::from_millis(MAX_HEALTHY_LAG_MS));
+    unscanned_positions.retain(|(source, _)| !current.policy.blocked_sources.contains(source));
     DeliveryReport {
         cursors: cursors.collect(),
         policy_version: current.version,
@@ -58,5 +61,14 @@ pub async fn build_delivery_report(sequencer: &Sequencer) -> DeliveryReport {
         is_object_store_failing: chain.replica.get_status().cold.problem.is_some(),
         exit_ends,
         held_ranges,
+        unscanned_positions,
     }
+}
+
+pub async fn find_gap_start(
+    sequencer: &Sequencer,
+    FindGapStart { source, from }: FindGapStart,
+) -> Position {
+    let gaps = sequencer.list_gaps(source, from.min(Position(Gap::OPEN_END.0 - 1)), 1).await;
+    gaps.first().expect("every source has an open-ended gap").start
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use buttonwood_metrics::{DurationHistogram, Scrape, build_label};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, Height};
+use buttonwood_protocol::{Certificate, ChainId, Height, Position};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -34,6 +34,8 @@ pub struct DeliveryMonitor {
     epochs: Mutex<VecDeque<EpochTimes>>,
     /// Since when the running subscriber has had no relayer.
     relayer_lost_at: Mutex<Option<Instant>>,
+    /// The source, first unexamined position and starting time of the subscriber's full scans.
+    full_scans: Mutex<Vec<(ChainId, Position, Instant)>>,
     total_time: DurationHistogram,
     stage_times: [DurationHistogram; STAGES.len()],
 }
@@ -67,6 +69,7 @@ impl Default for DeliveryMonitor {
         Self {
             epochs: Mutex::default(),
             relayer_lost_at: Mutex::default(),
+            full_scans: Mutex::default(),
             total_time: DurationHistogram::new(&TOTAL_BOUNDS_MS),
             stage_times: STAGES.map(|_| DurationHistogram::new(&STAGE_BOUNDS_MS)),
         }
@@ -129,6 +132,17 @@ impl DeliveryMonitor {
     /// Returns for how long the subscriber has had no relayer. Meaningful only while one runs.
     pub fn get_relayer_outage(&self) -> Option<Duration> {
         self.relayer_lost_at.lock().map(|time| time.elapsed())
+    }
+
+    /// Returns the source and first unexamined position of each full scan that has lasted `min_age`.
+    pub fn list_full_scans(&self, min_age: Duration) -> Vec<(ChainId, Position)> {
+        let scans = self.full_scans.lock();
+        let scans = scans.iter().filter(|(.., started_at)| started_at.elapsed() >= min_age);
+        scans.map(|&(source, position, _)| (source, position)).collect()
+    }
+
+    pub(crate) fn set_full_scans(&self, scans: Vec<(ChainId, Position, Instant)>) {
+        *self.full_scans.lock() = scans;
     }
 
     pub fn collect_metrics(&self, scrape: &mut Scrape) {

@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
-use buttonwood_protocol::{ClaimMode, ClaimedExit, Gap, Position};
+use buttonwood_protocol::{ChainId, ClaimMode, ClaimedExit, Gap, Position};
 
+use crate::wire::RescanProgress;
 use crate::{BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW, MAX_CREDIT_WINDOW};
 
-pub const MAX_SUBSCRIPTION_GAPS: usize = 384;
+pub const MAX_SUBSCRIPTION_GAPS: usize = 2_432;
 
 /// A bundle that its subscription does not allow.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +42,8 @@ pub struct Subscription {
     pub gaps: VecDeque<Gap>,
     /// One past the last exit that was delivered ahead of the backlog.
     pub fresh_position: Position,
+    /// Whether the source reports how far it has examined this rescan.
+    pub reports_progress: bool,
 }
 
 impl Subscription {
@@ -51,7 +54,8 @@ impl Subscription {
     /// `gaps` are ascending and disjoint. Empty ones are left out.
     pub fn from_gaps(id: u64, credit: u64, gaps: impl IntoIterator<Item = Gap>) -> Self {
         let gaps = gaps.into_iter().filter(|gap| gap.start < gap.end).collect();
-        Self { id, credit, window: CREDIT_WINDOW, gaps, fresh_position: Position(0) }
+        let (window, fresh_position) = (CREDIT_WINDOW, Position(0));
+        Self { id, credit, window, gaps, fresh_position, reports_progress: false }
     }
 
     /// The other methods expect this of a received subscription.
@@ -89,6 +93,18 @@ impl Subscription {
         self.gaps.drain(..self.gaps.partition_point(|gap| gap.end <= position));
         if let Some(gap) = self.gaps.front_mut() {
             gap.start = gap.start.max(position);
+        }
+    }
+
+    pub fn get_progress(&self, chain: ChainId) -> RescanProgress {
+        let (subscription_id, position) = (self.id, self.get_position());
+        RescanProgress { chain, subscription_id, position, credit: self.credit }
+    }
+
+    /// Ignores the progress of another subscription, or one that has overtaken a bundle.
+    pub fn apply_progress(&mut self, progress: RescanProgress) {
+        if (progress.subscription_id, progress.credit) == (self.id, self.credit) {
+            self.advance_to(progress.position);
         }
     }
 

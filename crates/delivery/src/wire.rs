@@ -9,7 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Amount, ChainId, CheckpointInclusion, ClaimBundle, ClaimPolicy, ClaimedExit, ExitSummary, Hash,
-    NodeId, Payment, TokenId,
+    MAX_POLICY_ENTRIES, NodeId, Payment, Position, TokenId, measure_encoding,
 };
 use buttonwood_transport::{Redirect, Service};
 
@@ -20,7 +20,15 @@ pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
 /// Exceeds [`TARGET_MESSAGE_BYTES`] by more than the largest bundle or subscription.
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// Bounds each of the two collections of an [`ExitFilter`].
-pub const MAX_FILTER_TOKENS: usize = 4096;
+pub const MAX_FILTER_TOKENS: usize = MAX_POLICY_ENTRIES;
+
+/// A relayer charges each destination's requests on each path the bytes that forwarding them takes.
+pub const REQUEST_BYTES_PER_SECOND: u64 = 512 << 10;
+/// Added for each message and each subscription, whose cost is mostly wake-ups and look-ups.
+pub const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// A filter is charged as if this many subscriptions in a message to a source shared it, because
+/// most destinations use the registry's list of tokens.
+const FILTER_SHARING: usize = 16;
 
 /// A destination's subscriptions at its primary relayer.
 pub struct SubscriptionService;
@@ -59,6 +67,25 @@ impl Service for RescanService {
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
     /// Longer than a round, so only the connection of a destination that has stopped is pinged.
     const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(10));
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        SubscriptionService::is_allowed(client, server)
+    }
+}
+
+/// Tells a destination how far the sources have examined the rescans of its open [`RescanService`]
+/// connection that have [`Subscription::reports_progress`].
+pub struct RescanProgressService;
+
+impl Service for RescanProgressService {
+    const ID: u8 = 42;
+    const NAME: &str = "rescan-progress";
+    type Request = ();
+    type Response = Vec<RescanProgress>;
+    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
+    const MAX_IN_FLIGHT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         SubscriptionService::is_allowed(client, server)
@@ -115,8 +142,8 @@ pub struct ExitFilter {
 }
 
 impl ExitFilter {
-    /// Beyond [`MAX_FILTER_TOKENS`] the result accepts more than `policy`, and the destination
-    /// refuses the rest on arrival.
+    /// With over [`MAX_FILTER_TOKENS`] `listed_tokens` the result may accept more than `policy`, and
+    /// the destination refuses the rest on arrival.
     pub fn new(policy: &ClaimPolicy, listed_tokens: &BTreeSet<TokenId>) -> Self {
         let tokens = policy.accepted_tokens.as_ref().unwrap_or(listed_tokens);
         let minimums = policy.minimum_amounts.iter().take(MAX_FILTER_TOKENS);
@@ -129,6 +156,11 @@ impl ExitFilter {
     pub fn accepts_payment(&self, payment: &Payment) -> bool {
         self.accepted_tokens.as_ref().is_none_or(|tokens| tokens.contains(&payment.token))
             && self.minimum_amounts.get(&payment.token).is_none_or(|least| payment.amount >= *least)
+    }
+
+    /// Returns the bytes that a relayer charges for each subscription, beside its encoding.
+    pub fn compute_subscription_cost(&self) -> usize {
+        REQUEST_OVERHEAD_BYTES + measure_encoding(self) / FILTER_SHARING
     }
 
     pub fn is_well_formed(&self) -> bool {
@@ -157,6 +189,17 @@ pub struct CreditGrant {
     /// The source in a [`RelayRequest`], the destination in a [`PublisherRequest`].
     pub chain: ChainId,
     pub subscription_id: u64,
+    pub credit: u64,
+}
+
+/// Says that the bundles of a rescan have held every accepted exit of its gaps before `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RescanProgress {
+    /// The destination in a [`Publication`], the source in a relayer's response.
+    pub chain: ChainId,
+    pub subscription_id: u64,
+    pub position: Position,
+    /// What those bundles have left. A receiver that has more has not received them all.
     pub credit: u64,
 }
 
@@ -197,13 +240,14 @@ pub struct ForwardedSubscription {
     pub subscription: Subscription,
 }
 
-/// From a source's replica to a relayer: at most one `Redirect`, then `Serving`, then `Exits`.
+/// From a source's replica to a relayer: at most one `Redirect`, then `Serving`, then the others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Publication {
     /// The replica is not the sequencer. It closes the connection unless it soon becomes one.
     Redirect(Redirect),
     Serving,
     Exits(Box<EpochExits>),
+    Progress(Vec<RescanProgress>),
 }
 
 /// Bundles of one certified epoch.

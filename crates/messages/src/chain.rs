@@ -17,7 +17,7 @@ use bytes::Bytes;
 
 use crate::batch_receipts::{ProveCredits, ProveOperations, ProvenItems};
 use crate::call::define_calls;
-use crate::health::{DeliveryReport, GetDeliveryReport};
+use crate::health::{DeliveryReport, FindGapStart, GetDeliveryReport};
 use crate::listing::{
     BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed,
     GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances, ListCertificates,
@@ -92,6 +92,7 @@ define_calls! {
     ProveCredits -> ProvenItems,
     GetStartVersion -> RegistryVersion,
     ContinueTransfers -> Vec<EpochTransfers>,
+    FindGapStart -> Position,
 }
 
 impl ChainReply {

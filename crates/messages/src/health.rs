@@ -55,6 +55,17 @@ pub struct DeliveryReport {
     pub exit_ends: Vec<Position>,
     /// For some destinations, the latest range in which their filter has refused every exit.
     pub held_ranges: Vec<(ChainId, Gap)>,
+    /// The sources whose full scan is overdue. From this position up to the cursor, their gaps may hold
+    /// exits that the policy has come to allow.
+    pub unscanned_positions: Vec<(ChainId, Position)>,
+}
+
+/// Asks a destination for the start of its first open gap of `source` that ends after `from`. The answer
+/// is not linearizable, so that gap may have been closed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FindGapStart {
+    pub source: ChainId,
+    pub from: Position,
 }
 
 /// An automatic exit within quota that its destination accepts, but has not committed.

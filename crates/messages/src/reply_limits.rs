@@ -46,7 +46,7 @@ impl ChainRequest {
             Self::GetBalances(call) if call.token.is_some() => 32 * call.wallets.len(),
             Self::GetBalances(_) => 32 * MAX_REPLY_BALANCES,
             Self::ListCertificates(call) => call.max_count as usize * MAX_CERTIFICATE_BYTES,
-            Self::GetDeliveryReport(_) => 36 * MAX_CHAINS,
+            Self::GetDeliveryReport(_) => 48 * MAX_CHAINS,
             Self::ReadEpochs(_)
             | Self::ReadTransfers(_)
             | Self::ContinueTransfers(_)
@@ -56,6 +56,7 @@ impl ChainRequest {
             | Self::GetExitStatus(_)
             | Self::GetPendingClaim(_)
             | Self::GetStartVersion(_)
+            | Self::FindGapStart(_)
             | Self::GetReplicaStatus(_) => 0,
             _ => MAX_LIST_BYTES,
         };

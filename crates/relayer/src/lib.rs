@@ -21,7 +21,7 @@ use buttonwood_node::NodeContext;
 pub use settings::RelayerSettings;
 
 use crate::relay::Relay;
-use crate::session::accept_sessions;
+use crate::session::{accept_sessions, serve_rescan_progress};
 
 /// Spawns the relayer's tasks on the current runtime. `settings` must be valid.
 pub fn start(context: NodeContext, settings: RelayerSettings) -> Arc<dyn Monitored> {
@@ -31,6 +31,7 @@ pub fn start(context: NodeContext, settings: RelayerSettings) -> Arc<dyn Monitor
     let relay = Arc::new(Relay::new(context, settings));
     tokio::spawn(accept_sessions(relay.clone(), subscriptions, DeliveryPath::Subscription));
     tokio::spawn(accept_sessions(relay.clone(), rescans, DeliveryPath::Rescan));
+    tokio::spawn(serve_rescan_progress(relay.clone()));
     tokio::spawn(relay.clone().accept_announcements(announcements));
     relay
 }

@@ -6,24 +6,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_delivery::DeliveryPath;
-use buttonwood_delivery::wire::{Delivery, RelayRequest};
-use buttonwood_protocol::{ChainId, measure_encoding};
-use buttonwood_runtime::Throttle;
-use buttonwood_transport::{Incoming, Receiver, Sender, Service, TransportError};
+use buttonwood_delivery::wire::{
+    Delivery, REQUEST_BYTES_PER_SECOND, REQUEST_OVERHEAD_BYTES, RelayRequest, RescanProgressService,
+};
+use buttonwood_protocol::{ChainId, NodeRecord, measure_encoding};
+use buttonwood_runtime::{BoxFuture, RateLimiter, Throttle};
+use buttonwood_transport::{Incoming, Receiver, Sender, Service, TransportError, serve_rpc};
 use tokio::sync::{Mutex, Notify};
+use tokio::time::Instant;
 
 use crate::relay::Relay;
 use crate::router::{SessionError, SessionId};
 
-/// Each destination's requests on each path are charged the bytes that forwarding them takes. The
-/// burst covers several subscriptions to each of 1,000 sources.
-const REQUEST_BYTES_PER_SECOND: u64 = 512 << 10;
+/// Covers several subscriptions to each of 1,000 sources.
 const REQUEST_BURST_BYTES: u64 = 4 << 20;
-/// Added for each message and each subscription, whose cost is mostly wake-ups and look-ups.
-const REQUEST_OVERHEAD_BYTES: usize = 256;
-/// A filter is charged as if this many subscriptions in a message to a source shared it, because
-/// most destinations use the registry's list of tokens.
-const FILTER_SHARING: usize = 16;
+/// A destination needs one request for its rescans' progress in each round.
+const PROGRESS_REQUESTS_PER_SECOND: u64 = 2;
 
 #[derive(Debug, thiserror::Error)]
 enum ConnectionError {
@@ -64,6 +62,25 @@ pub(crate) async fn accept_sessions<
     }
 }
 
+/// A request above the rate gets an empty response.
+pub(crate) fn serve_rescan_progress(relay: Arc<Relay>) -> BoxFuture<'static, ()> {
+    let endpoint = relay.context.endpoint.clone();
+    let limiters = parking_lot::Mutex::new(BTreeMap::new());
+    serve_rpc::<RescanProgressService>(&endpoint, move |peer: Arc<NodeRecord>, ()| {
+        let destination = peer.node.get_chain().expect("the service allows only chains");
+        let (rate, now) = (PROGRESS_REQUESTS_PER_SECOND, Instant::now());
+        let mut limiters = limiters.lock();
+        let limiter =
+            limiters.entry(destination).or_insert_with(|| RateLimiter::new(rate, rate, now));
+        let mut progress = Vec::new();
+        if limiter.get_available(now) > 0 {
+            limiter.take_saturating(1, now);
+            progress = relay.modify_router(|router| router.list_progress(destination));
+        }
+        std::future::ready(progress)
+    })
+}
+
 async fn send_deliveries(
     relay: &Arc<Relay>,
     id: SessionId,
@@ -96,8 +113,7 @@ async fn receive_requests(
         let request = receiver.receive().await?;
         let mut cost = measure_encoding(&request) + REQUEST_OVERHEAD_BYTES;
         if let RelayRequest::Subscribe { filter, subscriptions } = &request {
-            let filter_bytes = measure_encoding(filter);
-            cost += subscriptions.len() * (REQUEST_OVERHEAD_BYTES + filter_bytes / FILTER_SHARING);
+            cost += subscriptions.len() * filter.compute_subscription_cost();
         }
         throttle.lock().await.charge_cost(cost as u64).await;
         match &request {

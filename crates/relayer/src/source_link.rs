@@ -45,7 +45,7 @@ pub(crate) enum SourceError {
     Transport(#[from] TransportError),
     #[error(transparent)]
     Violation(#[from] Violation),
-    #[error("expected a message with exits")]
+    #[error("expected a message with exits or progress")]
     UnexpectedMessage,
     #[error("the epoch belongs to chain {0}")]
     WrongChain(ChainId),
@@ -126,14 +126,25 @@ impl SourceLink<'_> {
         throttle: &mut Throttle,
     ) -> Result<Infallible, SourceError> {
         loop {
-            let Publication::Exits(message) = receiver.receive().await? else {
-                return Err(SourceError::UnexpectedMessage);
+            let size_bytes = match receiver.receive().await? {
+                Publication::Exits(message) => {
+                    let path = message.path;
+                    let deliveries = build_deliveries(self.source, *message)?;
+                    let size_bytes = deliveries.iter().map(|(_, size_bytes)| size_bytes).sum();
+                    self.relay.modify_router(|router| {
+                        router.forward_bundles(self.source, path, deliveries)
+                    })?;
+                    size_bytes
+                }
+                Publication::Progress(reports) => {
+                    let size_bytes = measure_encoding(&reports);
+                    self.relay.modify_router(|router| router.apply_progress(self.source, reports));
+                    size_bytes
+                }
+                Publication::Redirect(_) | Publication::Serving => {
+                    return Err(SourceError::UnexpectedMessage);
+                }
             };
-            let path = message.path;
-            let deliveries = build_deliveries(self.source, *message)?;
-            let size_bytes = deliveries.iter().map(|(_, size_bytes)| size_bytes).sum::<usize>();
-            self.relay
-                .modify_router(|router| router.forward_bundles(self.source, path, deliveries))?;
             throttle.charge_cost(size_bytes.max(MIN_MESSAGE_COST_BYTES) as u64).await;
         }
     }

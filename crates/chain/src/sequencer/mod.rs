@@ -131,6 +131,7 @@ impl Sequencer {
 
     pub async fn run(self: &Arc<Self>) -> Interruption {
         let (certified_sender, certified) = broadcast::channel(2 * MAX_UNCERTIFIED_EPOCHS);
+        let monitor = self.chain.metrics.delivery.clone();
         // Unlike `select!`, this polls only the part that was woken.
         let mut parts = FuturesUnordered::from_iter([
             certifier::run_certifier(self, certified_sender).boxed(),
@@ -141,7 +142,9 @@ impl Sequencer {
                 .serve(self.epochs.clone(), certified)
                 .then(|_| std::future::pending())
                 .boxed(),
-            self.subscribe_under_policy().then(|()| std::future::pending()).boxed(),
+            run_subscriber(&self.chain.context, self.policy.clone(), self.clone(), monitor)
+                .then(|()| std::future::pending())
+                .boxed(),
         ]);
         let Err(interruption) = parts.select_next_some().await;
         interruption
@@ -150,21 +153,6 @@ impl Sequencer {
     /// Returns the applied claim policy.
     pub fn get_policy(&self) -> Arc<VersionedPolicy> {
         self.policy.borrow().clone()
-    }
-
-    /// Subscribes anew after each change of the policy. Rescans find the exits that it had held.
-    async fn subscribe_under_policy(self: &Arc<Self>) {
-        let mut policies = self.policy.clone();
-        loop {
-            let policy = policies.borrow_and_update().policy.clone();
-            let monitor = self.chain.metrics.delivery.clone();
-            tokio::select! {
-                biased;
-                () = run_subscriber(&self.chain.context, policy, self.clone(), monitor) => {}
-                // Only a snapshot replaces the machine, and a leader installs none.
-                changed = policies.changed() => if changed.is_err() { return },
-            }
-        }
     }
 
     pub async fn wait_until_certified(&self, client: ClientId, height: Height) {

@@ -19,7 +19,7 @@ use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
 
 pub use self::recency::HeightFetches;
 use crate::epoch_store::EpochStore;
-use crate::health::build_delivery_report;
+use crate::health::{build_delivery_report, find_gap_start};
 use crate::sequencer::Sequencer;
 
 /// One client's call. The caller bounds its time and cancels it when the term ends.
@@ -97,6 +97,9 @@ impl Call<'_> {
             }
             Request::GetDeliveryReport(_) => {
                 Ok(Reply::GetDeliveryReport(build_delivery_report(self.sequencer).await))
+            }
+            Request::FindGapStart(call) => {
+                Ok(Reply::FindGapStart(find_gap_start(self.sequencer, call).await))
             }
             Request::GetStartVersion(_) => Ok(Reply::GetStartVersion(self.sequencer.start_version)),
             Request::GetReplicaStatus(_) => unreachable!("the replica answers this in any role"),

@@ -139,14 +139,13 @@ impl ExitIndex {
     }
 
     /// Leaves out a destination for which relayers have named different filters.
-    pub fn list_last_empty_ranges(&self) -> Vec<(ChainId, Gap)> {
-        let ranges = self.destinations.iter().filter_map(|(destination, index)| {
+    pub fn list_last_empty_ranges(&self) -> impl Iterator<Item = (ChainId, &Arc<ExitFilter>, Gap)> {
+        self.destinations.iter().filter_map(|(destination, index)| {
             let ranges =
                 index.empty_ranges.values().next().filter(|_| index.empty_ranges.len() == 1)?;
             let (&start, &end) = ranges.ends.last_key_value()?;
-            Some((*destination, Gap { start, end }))
-        });
-        ranges.collect()
+            Some((*destination, &ranges.filter, Gap { start, end }))
+        })
     }
 
     /// Returns the end of a recorded empty range that contains `position`.

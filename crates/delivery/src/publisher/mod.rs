@@ -87,9 +87,9 @@ impl Publisher {
         let Some(state) = self.state.lock().upgrade() else { return Default::default() };
         let (chains, now) =
             ((0..self.registry.get().get_chain_count()).map(ChainId), Instant::now());
-        state.read(|PublisherState { index, .. }| {
+        state.read(|state @ PublisherState { index, .. }| {
             let ends = chains.map(|chain| index.get_exit_end(chain, DeliveryPath::Rescan, now));
-            (ends.map(|end| end.unwrap_or(Gap::OPEN_END)).collect(), index.list_last_empty_ranges())
+            (ends.map(|end| end.unwrap_or(Gap::OPEN_END)).collect(), state.list_held_ranges())
         })
     }
 

@@ -11,7 +11,7 @@ use buttonwood_transport::{Receiver, Sender, TransportError};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::state::{Lookup, PublisherState};
 use super::{Channel, MAX_UNKNOWN_DESTINATIONS, Publisher};
@@ -26,6 +26,9 @@ const MIN_LOOKUP_COST_US: u64 = 50;
 /// A look-up that takes longer, as for an object store that is down, is repeated in the background,
 /// where it delays no other.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Spaces the messages with rescans' progress, so that look-ups and destinations share them.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The requests of one relayer, a second and in a burst.
 const REQUEST_BUDGET_BYTES: u64 = 4 << 20;
@@ -66,6 +69,7 @@ impl RelayerServer<'_> {
                 let Err(error) = tokio::select! {
                     biased;
                     result = self.send_messages(sender) => result,
+                    never = self.queue_progress() => Ok(never),
                     result = self.receive_requests(receiver, &mut throttle) => result,
                 };
                 tracing::debug!(%error, "a relayer's connection has ended");
@@ -89,10 +93,21 @@ impl RelayerServer<'_> {
         loop {
             self.state.wait_until(move |state| state.has_message(relayer)).await;
             if let Some(mut message) = self.state.modify(|state| state.take_message(relayer)) {
-                message.source_durations =
-                    self.publisher.monitor.get_source_durations(message.source.height);
-                sender.send(&Publication::Exits(Box::new(message))).await?;
+                if let Publication::Exits(exits) = &mut message {
+                    exits.source_durations =
+                        self.publisher.monitor.get_source_durations(exits.source.height);
+                }
+                sender.send(&message).await?;
             }
+        }
+    }
+
+    async fn queue_progress(&self) -> Infallible {
+        let relayer = self.relayer;
+        loop {
+            self.state.wait_until(move |state| state.has_progress(relayer)).await;
+            sleep(PROGRESS_INTERVAL).await;
+            self.state.modify(|state| state.queue_progress(relayer));
         }
     }
 

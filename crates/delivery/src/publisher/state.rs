@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use buttonwood_protocol::{ChainId, Gap, NodeId};
+use buttonwood_protocol::{ChainId, Gap, NodeId, measure_encoding};
 use tokio::time::Instant;
 
 use super::bundling::{ExitRun, build_messages, list_exit_runs, list_manual_ranges};
 use super::exit_index::{ExitIndex, MIN_RESCAN_AGE};
 use super::table::{SubscriptionTable, compute_reserved_credit};
-use crate::wire::{EpochExits, PublisherRequest};
+use crate::wire::{Publication, PublisherRequest};
 use crate::{CertifiedExits, DeliveryPath, FilterCache};
 
 /// With this much unsent, a connection's subscriptions fall behind and catch up later.
@@ -44,7 +44,7 @@ struct Connection {
     /// By path.
     tables: [SubscriptionTable; 2],
     filters: FilterCache,
-    outbox: VecDeque<(EpochExits, usize)>,
+    outbox: VecDeque<(Publication, usize)>,
     outbox_bytes: usize,
 }
 
@@ -177,15 +177,42 @@ impl PublisherState {
         }
     }
 
+    /// Returns the last range that each destination's filter has refused, if a subscription still has that
+    /// filter. Otherwise the destination's policy may have changed.
+    pub fn list_held_ranges(&self) -> Vec<(ChainId, Gap)> {
+        let ranges = self.index.list_last_empty_ranges().filter(|(destination, filter, _)| {
+            self.connections.values().any(|connection| {
+                let entries = &connection.tables[DeliveryPath::Subscription as usize].entries;
+                entries.get(destination).is_some_and(|(current, _)| current == *filter)
+            })
+        });
+        ranges.map(|(destination, _, range)| (destination, range)).collect()
+    }
+
     pub fn has_message(&self, relayer: NodeId) -> bool {
         !self.connections[&relayer].outbox.is_empty()
     }
 
-    pub fn take_message(&mut self, relayer: NodeId) -> Option<EpochExits> {
+    pub fn take_message(&mut self, relayer: NodeId) -> Option<Publication> {
         let connection = self.get_connection(relayer);
         let (message, size_bytes) = connection.outbox.pop_front()?;
         connection.outbox_bytes -= size_bytes;
         Some(message)
+    }
+
+    pub fn has_progress(&self, relayer: NodeId) -> bool {
+        let table = &self.connections[&relayer].tables[DeliveryPath::Rescan as usize];
+        !table.unsent_progress.is_empty()
+    }
+
+    /// Queues the rescans' progress behind their bundles.
+    pub fn queue_progress(&mut self, relayer: NodeId) {
+        let connection = self.get_connection(relayer);
+        let table = &mut connection.tables[DeliveryPath::Rescan as usize];
+        let progress = std::mem::take(&mut table.unsent_progress).into_values().collect();
+        let message = Publication::Progress(progress);
+        let size_bytes = measure_encoding(&message);
+        connection.queue_message(message, size_bytes);
     }
 
     /// Once [`Self::take_lookup`] has returned `None`, this is false until the state changes.
@@ -355,8 +382,12 @@ impl Connection {
             }
         }
         for (message, size_bytes) in build_messages(certified, path, bundles) {
-            self.outbox.push_back((message, size_bytes));
-            self.outbox_bytes += size_bytes;
+            self.queue_message(Publication::Exits(Box::new(message)), size_bytes);
         }
+    }
+
+    fn queue_message(&mut self, message: Publication, size_bytes: usize) {
+        self.outbox.push_back((message, size_bytes));
+        self.outbox_bytes += size_bytes;
     }
 }

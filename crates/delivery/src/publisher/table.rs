@@ -9,7 +9,7 @@ use buttonwood_protocol::{ChainId, Gap};
 use tokio::time::Instant;
 
 use super::exit_index::ExitIndex;
-use crate::wire::ExitFilter;
+use crate::wire::{ExitFilter, RescanProgress};
 use crate::{CREDIT_WINDOW, DeliveryPath, Subscription};
 
 /// A backlog has only this much credit in flight, so that its destination's epochs stay small.
@@ -26,6 +26,8 @@ pub(super) struct SubscriptionTable {
     pub behind: BTreeSet<ChainId>,
     /// The destinations whose look-up goes on in the background. They get no other meanwhile.
     pub waiting: BTreeSet<ChainId>,
+    /// By destination, the progress of the rescans that the relayer has not been sent yet.
+    pub unsent_progress: BTreeMap<ChainId, RescanProgress>,
     last_destination: ChainId,
     /// The turns that each destination has yet to skip. They outlive its subscription.
     skipped_turns: BTreeMap<ChainId, u16>,
@@ -116,6 +118,14 @@ impl SubscriptionTable {
                 subscription.advance_to(end);
             }
             let position = subscription.get_position();
+            if path == DeliveryPath::Rescan && subscription.reports_progress {
+                let mut progress = subscription.get_progress(destination);
+                let exit_end = index.get_exit_end(destination, DeliveryPath::Subscription, now);
+                if exit_end.is_some_and(|end| end <= position) {
+                    progress.position = Gap::OPEN_END;
+                }
+                self.unsent_progress.insert(destination, progress);
+            }
             let reserved_credit = compute_reserved_credit(subscription, (destination, path), index);
             if subscription.get_bundle_capacity(reserved_credit) > 0
                 && !subscription.gaps.is_empty()

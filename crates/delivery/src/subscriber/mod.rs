@@ -1,27 +1,34 @@
 //! A destination's end of delivery: its connections to the primary relayer and for rescans.
 
 mod blame;
+mod full_scan;
 mod primary;
 mod rescan_planner;
 mod state;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_node::NodeContext;
-use buttonwood_protocol::{ChainId, ClaimPolicy, Gap, NodeId, Registry};
+use buttonwood_protocol::{ChainId, ClaimPolicy, Gap, NodeId, Registry, VersionedPolicy};
 use buttonwood_runtime::Throttle;
-use buttonwood_transport::{Receiver, Sender, Service, TransportError};
+use buttonwood_transport::{Receiver, RpcClient, Sender, Service, TransportError};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 
-use self::primary::ProbeWait;
+use self::full_scan::FullScans;
+use self::primary::{Connection, ProbeWait};
 use self::rescan_planner::{MAX_SWEEP_GAPS, RescanPlanner};
 use self::state::{RelayerFault, SubscriberState};
 use crate::monitor::BundleTimes;
 use crate::shared_state::SharedState;
-use crate::wire::{Delivery, ExitFilter, RelayRequest, RescanService};
+use crate::wire::{
+    Delivery, ExitFilter, REQUEST_BYTES_PER_SECOND, RelayRequest, RescanProgressService,
+    RescanService,
+};
 use crate::{
     CREDIT_WINDOW, ClaimSink, DeliveryMonitor, DeliveryOutcome, DeliveryPath, MAX_CREDIT_WINDOW,
     Subscription, compute_bundle_credit,
@@ -30,7 +37,7 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A longer time without a relayer is a problem, and is logged once.
 pub const MAX_RELAYER_OUTAGE: Duration = Duration::from_secs(5);
-/// With the most gaps and the largest filter, this many still fit in a message.
+/// With the most gaps of a round and the largest filter, this many still fit in a message.
 const MAX_REQUEST_SUBSCRIPTIONS: usize = 256;
 
 const MIN_RESCAN_INTERVAL: Duration = Duration::from_secs(4);
@@ -47,6 +54,9 @@ const PRIMARY_RESCAN_PERIOD: usize = 3;
 /// A round that follows one without credits sweeps from this to twice as many gaps. The count is
 /// random, so that a gap does not meet the same relayer in every sweep.
 const MIN_SWEEP_GAPS: u64 = 12;
+/// With a large filter, a round asks only some of the sources. Otherwise the relayer's throttle would
+/// hold every round's request until that round had ended.
+const MAX_ROUND_COST_BYTES: usize = 2 * REQUEST_BYTES_PER_SECOND as usize;
 
 /// Bounds the work that a relayer causes beside the bundles that it has credit for: each message
 /// and each ignored bundle is charged in units of credit.
@@ -64,7 +74,6 @@ enum RelayerError {
 struct Subscriber<'a, S> {
     context: &'a NodeContext,
     chain: ChainId,
-    policy: ClaimPolicy,
     sink: Arc<S>,
     monitor: Arc<DeliveryMonitor>,
     state: Arc<SharedState<SubscriberState>>,
@@ -77,42 +86,64 @@ struct Subscriber<'a, S> {
 /// sequencer and never returns: drop the future to stop it.
 pub async fn run_subscriber(
     context: &NodeContext,
-    policy: ClaimPolicy,
+    policies: watch::Receiver<Arc<VersionedPolicy>>,
     sink: Arc<impl ClaimSink>,
     monitor: Arc<DeliveryMonitor>,
 ) {
     let chain = context.endpoint.get_node_id().get_chain().expect("the node is a chain's replica");
     let state = Arc::new(SharedState::new(SubscriberState::default()));
     let (relayers, probe_wait) = Default::default();
-    let subscriber =
-        Subscriber { context, chain, policy, sink, monitor, state, relayers, probe_wait };
-    subscriber.add_sources(&context.registry.get());
-    tokio::join!(biased; subscriber.run_subscriptions(), subscriber.run_rescans());
+    monitor.set_full_scans(Vec::new());
+    let subscriber = Subscriber { context, chain, sink, monitor, state, relayers, probe_wait };
+    tokio::join!(
+        biased;
+        subscriber.apply_rule_changes(policies),
+        subscriber.run_subscriptions(),
+        subscriber.run_rescans(),
+    );
 }
 
 impl<S: ClaimSink> Subscriber<'_, S> {
-    fn add_sources(&self, registry: &Registry) {
-        let sources = (0..registry.get_chain_count()).map(ChainId).filter(|source| {
-            *source != self.chain
-                && !registry.lacks_replicas(*source)
-                && !self.policy.blocked_sources.contains(source)
-        });
+    /// Keeps the sources and the filter those of the current policy and registry.
+    async fn apply_rule_changes(&self, mut policies: watch::Receiver<Arc<VersionedPolicy>>) {
+        let (mut registries, mut policy_version) = (self.context.registry.watch(), None);
+        loop {
+            let registry = registries.borrow_and_update().clone();
+            let current = policies.borrow_and_update().clone();
+            self.add_sources(&registry, &current.policy);
+            let filter = ExitFilter::new(&current.policy, registry.get_listed_tokens());
+            let is_new_policy = policy_version.replace(current.version) != Some(current.version);
+            self.state.modify(|state| {
+                // A filter without a list of tokens does not show a new listing.
+                if is_new_policy || filter != *state.filter || filter.accepted_tokens.is_none() {
+                    state.set_filter(Arc::new(filter), Instant::now());
+                }
+            });
+            tokio::select! {
+                biased;
+                Ok(()) = registries.changed() => {}
+                Ok(()) = policies.changed() => {}
+                else => return,
+            }
+        }
+    }
+
+    fn add_sources(&self, registry: &Registry, policy: &ClaimPolicy) {
+        let sources = (0..registry.get_chain_count())
+            .map(ChainId)
+            .filter(|source| *source != self.chain && !registry.lacks_replicas(*source));
         let now = Instant::now();
         self.state.modify(|state| {
             for source in sources {
                 let rate =
                     registry.get_chain(source).map_or(0, |record| record.quota.exits_per_second);
-                state.set_source_window(
-                    source,
-                    u64::from(rate).clamp(CREDIT_WINDOW, MAX_CREDIT_WINDOW),
-                    now,
-                );
+                let window = match policy.blocked_sources.contains(&source) {
+                    true => 0,
+                    false => u64::from(rate).clamp(CREDIT_WINDOW, MAX_CREDIT_WINDOW),
+                };
+                state.set_source_window(source, window, now);
             }
         });
-    }
-
-    fn build_exit_filter(&self) -> Arc<ExitFilter> {
-        Arc::new(ExitFilter::new(&self.policy, self.context.registry.get().get_listed_tokens()))
     }
 
     async fn open_channel<T: Service>(
@@ -128,9 +159,6 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         &self,
         sender: Sender<RelayRequest>,
     ) -> Result<Infallible, RelayerError> {
-        let mut registry = self.context.registry.watch();
-        registry.mark_changed();
-        let mut filter = self.build_exit_filter();
         loop {
             let due_time = self.state.read(SubscriberState::get_next_subscription_time);
             let has_news = move |state: &SubscriberState| {
@@ -138,17 +166,11 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             };
             tokio::select! {
                 biased;
-                Ok(()) = registry.changed() => {
-                    self.add_sources(&self.context.registry.get());
-                    let previous_filter = std::mem::replace(&mut filter, self.build_exit_filter());
-                    if filter != previous_filter {
-                        self.state.modify(|state| state.drop_subscriptions(Instant::now()));
-                    }
-                }
                 () = sleep_until(due_time.unwrap_or_else(Instant::now)), if due_time.is_some() => {
                     let cursors = self.sink.get_cursors().await;
-                    let subscriptions =
-                        self.state.modify(|state| state.take_subscriptions(&cursors, Instant::now()));
+                    let (filter, subscriptions) = self.state.modify(|state| {
+                        (state.filter.clone(), state.take_subscriptions(&cursors, Instant::now()))
+                    });
                     send_subscriptions(&sender, &filter, &subscriptions).await?;
                 }
                 () = self.state.wait_until(has_news) => {
@@ -208,6 +230,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             Instant::now() + interval + jitter
         };
         let mut planner = RescanPlanner::new(self.sink.get_cursors().await);
+        let (mut full_scans, mut first_source_index) = (FullScans::default(), 0);
         let mut round_end = compute_round_end();
         let mut idle_round_count = 0_u32;
         for round in 0.. {
@@ -215,14 +238,34 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             // Planning comes second, so that a slow connection does not make the gaps stale.
             let channel = self.open_rescan_channel(round).await;
             round_end = compute_round_end();
-            let Some((sender, receiver)) = channel else { continue };
-            let (rescans, is_idle) = self.plan_rescans(&mut planner).await;
+            // Even without a relayer, so that the monitor has the gaps that nobody examines.
+            let unscanned = self.state.modify(SubscriberState::take_unscanned_sources);
+            if !unscanned.is_empty() {
+                full_scans.start_scans(unscanned, &self.sink.get_cursors().await, Instant::now());
+                self.monitor.set_full_scans(full_scans.list_scans());
+            }
+            let Some((relayer, (sender, receiver))) = channel else { continue };
+            let filter = self.state.read(|state| state.filter.clone());
+            let sources = self.select_rescan_sources(&filter, &mut first_source_index);
+            let full_scan_gaps = full_scans.plan_round(&*self.sink, &sources).await;
+            self.monitor.set_full_scans(full_scans.list_scans());
+            let (rescans, is_idle) =
+                self.plan_rescans(&mut planner, &sources, &full_scan_gaps).await;
             idle_round_count = if is_idle { idle_round_count.saturating_add(1) } else { 0 };
             let run_round = async {
-                send_subscriptions(&sender, &self.build_exit_filter(), &rescans).await?;
+                send_subscriptions(&sender, &filter, &rescans).await?;
                 self.receive_deliveries(receiver, DeliveryPath::Rescan).await
             };
-            if let Ok(Err(error)) = timeout_at(round_end, run_round).await {
+            let finish_round = async {
+                sleep_until(round_end).await;
+                self.advance_full_scans(&mut full_scans, &full_scan_gaps, relayer).await;
+            };
+            let result = tokio::select! {
+                biased;
+                Err(error) = run_round => Err(error),
+                () = finish_round => Ok(()),
+            };
+            if let Err(error) = result {
                 tracing::debug!(%error, "a rescan has failed");
             } else if idle_round_count >= MIN_IDLE_ROUNDS {
                 let _ =
@@ -232,10 +275,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         }
     }
 
-    async fn open_rescan_channel(
-        &self,
-        round: usize,
-    ) -> Option<(Sender<RelayRequest>, Receiver<Vec<Delivery>>)> {
+    async fn open_rescan_channel(&self, round: usize) -> Option<Connection> {
         let mut relayers = self.relayers.lock().clone();
         let count = relayers.len();
         if count > 1 && !(round + 1).is_multiple_of(PRIMARY_RESCAN_PERIOD) {
@@ -244,17 +284,54 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         }
         for relayer in relayers {
             match self.open_channel::<RescanService>(relayer).await {
-                Ok(channel) => return Some(channel),
+                Ok(channel) => return Some((relayer, channel)),
                 Err(error) => tracing::debug!(%error, "cannot connect for a rescan"),
             }
         }
         None
     }
 
+    /// Returns the sources of a round, and moves `first_index` past a random number of them, so that
+    /// no source meets the same relayer in all of its rounds.
+    fn select_rescan_sources(&self, filter: &ExitFilter, first_index: &mut usize) -> Vec<ChainId> {
+        let mut sources = self.state.read(SubscriberState::list_sources);
+        let limit = MAX_ROUND_COST_BYTES / filter.compute_subscription_cost();
+        if sources.len() > limit {
+            *first_index %= sources.len();
+            sources.rotate_left(*first_index);
+            sources.truncate(limit);
+            *first_index += limit - self.context.get_host().get_random_u64() as usize % (limit / 4);
+        }
+        sources
+    }
+
+    /// Call it while the round's connection to `relayer` is open. `gaps` are those of the round.
+    async fn advance_full_scans(
+        &self,
+        scans: &mut FullScans,
+        gaps: &BTreeMap<ChainId, Vec<Gap>>,
+        relayer: NodeId,
+    ) {
+        if gaps.is_empty() {
+            return;
+        }
+        let client = RpcClient::<RescanProgressService>::new(&self.context.endpoint, relayer);
+        // Without a response, a scan continues after the last bundle that has arrived.
+        let reports = client.call(&(), CONNECT_TIMEOUT).await.unwrap_or_default();
+        let mut reports = BTreeMap::from_iter(reports.into_iter().map(|it| (it.chain, it)));
+        for (&source, gaps) in gaps {
+            let progress = reports.remove(&source);
+            let position = self.state.modify(|state| state.finish_rescan(source, progress));
+            scans.record_progress(source, gaps, position);
+        }
+    }
+
     /// Also returns whether the round is idle.
     async fn plan_rescans(
         &self,
         planner: &mut RescanPlanner,
+        sources: &[ChainId],
+        full_scan_gaps: &BTreeMap<ChainId, Vec<Gap>>,
     ) -> (Vec<(ChainId, Subscription)>, bool) {
         let (changed, has_rescan_credited) = self.state.modify(SubscriberState::take_changes);
         let sweep_gap_count = if has_rescan_credited {
@@ -262,11 +339,11 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         } else {
             (MIN_SWEEP_GAPS + self.context.get_host().get_random_u64() % MIN_SWEEP_GAPS) as usize
         };
-        let sources = self.state.read(SubscriberState::list_sources);
-        let gaps = planner.plan_round(&*self.sink, &sources, &changed, sweep_gap_count).await;
-        let is_idle =
-            changed.is_empty() && gaps.values().flatten().all(|gap| gap.end == Gap::OPEN_END);
-        (self.state.modify(|state| state.start_rescan_round(gaps)), is_idle)
+        let gaps = planner.plan_round(&*self.sink, sources, &changed, sweep_gap_count).await;
+        let is_idle = changed.is_empty()
+            && full_scan_gaps.is_empty()
+            && gaps.values().flatten().all(|gap| gap.end == Gap::OPEN_END);
+        (self.state.modify(|state| state.start_rescan_round(gaps, full_scan_gaps)), is_idle)
     }
 }
 

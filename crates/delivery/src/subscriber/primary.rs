@@ -38,7 +38,7 @@ const FAULT_PENALTY: Duration = Duration::from_secs(3_600);
 /// A destination moves to the relayer that two consecutive rankings prefer.
 const RANKING_INTERVAL: Duration = Duration::from_secs(30);
 
-type Connection = (NodeId, (Sender<RelayRequest>, Receiver<Vec<Delivery>>));
+pub(super) type Connection = (NodeId, (Sender<RelayRequest>, Receiver<Vec<Delivery>>));
 /// When each relayer's penalty ends.
 type Penalties = BTreeMap<NodeId, Instant>;
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use buttonwood_protocol::{ChainId, Gap, Position};
 
+use super::full_scan::MAX_FULL_SCAN_GAPS;
 use crate::{ClaimSink, MAX_SUBSCRIPTION_GAPS};
 
 /// A new gap is asked for in this many consecutive rounds, because the first may be too early for
@@ -15,11 +16,13 @@ const RECENT_GAP_ROUNDS: usize = 3;
 /// For each source and round.
 const MAX_RECENT_GAPS: usize = 64;
 /// For all sources together.
-pub(super) const MAX_SWEEP_GAPS: usize = MAX_SUBSCRIPTION_GAPS - MAX_RECENT_GAPS - 1;
+pub(super) const MAX_SWEEP_GAPS: usize =
+    MAX_SUBSCRIPTION_GAPS - MAX_FULL_SCAN_GAPS - MAX_RECENT_GAPS - 1;
 
 pub(super) struct RescanPlanner {
     sources: BTreeMap<ChainId, SourceGaps>,
-    sweep_position: (ChainId, Position),
+    /// The next round's sweep starts after this source, so that its gaps delay no other's.
+    last_swept_source: Option<ChainId>,
 }
 
 struct SourceGaps {
@@ -29,12 +32,18 @@ struct SourceGaps {
     open_gap: Option<Gap>,
     /// False once a sweep has found none.
     may_have_closed_gaps: bool,
+    sweep_position: Position,
 }
 
 impl SourceGaps {
     fn new(cursor: Position) -> Self {
         let listing_ends = [cursor; RECENT_GAP_ROUNDS];
-        Self { listing_ends, open_gap: None, may_have_closed_gaps: true }
+        Self {
+            listing_ends,
+            open_gap: None,
+            may_have_closed_gaps: true,
+            sweep_position: Position(0),
+        }
     }
 
     /// Returns the recent gaps and the open-ended one.
@@ -61,11 +70,11 @@ impl RescanPlanner {
     /// The gaps before `cursors` are left to the sweep.
     pub fn new(cursors: BTreeMap<ChainId, Position>) -> Self {
         let sources = cursors.into_iter().map(|(source, cursor)| (source, SourceGaps::new(cursor)));
-        Self { sources: sources.collect(), sweep_position: Default::default() }
+        Self { sources: sources.collect(), last_swept_source: None }
     }
 
-    /// Returns ascending gaps for each of `sources`, which are ascending too. `changed` holds those
-    /// with a delivery since the last round.
+    /// Returns ascending gaps for each of `sources`. `changed` holds every source with a delivery
+    /// since the last round.
     pub async fn plan_round(
         &mut self,
         sink: &impl ClaimSink,
@@ -73,12 +82,15 @@ impl RescanPlanner {
         changed: &BTreeSet<ChainId>,
         sweep_gap_count: usize,
     ) -> BTreeMap<ChainId, Vec<Gap>> {
+        for source in changed {
+            self.sources.entry(*source).and_modify(|state| state.open_gap = None);
+        }
         let mut plan = BTreeMap::new();
         for &source in sources {
             let state = self.sources.entry(source).or_insert_with(|| SourceGaps::new(Position(0)));
             let gaps = match state.open_gap {
-                Some(gap) if !changed.contains(&source) => vec![gap],
-                _ => state.list_recent_gaps(sink, source).await,
+                Some(gap) => vec![gap],
+                None => state.list_recent_gaps(sink, source).await,
             };
             plan.insert(source, gaps);
         }
@@ -92,16 +104,14 @@ impl RescanPlanner {
         plan: &mut BTreeMap<ChainId, Vec<Gap>>,
         mut remaining_count: usize,
     ) {
-        let (first_source, first_position) = self.sweep_position;
         let mut sources = plan.iter_mut().collect::<Vec<_>>();
-        sources.sort_by_key(|(source, _)| **source < first_source);
-        self.sweep_position.1 = Position(0);
+        sources.sort_by_key(|(source, _)| Some(**source) <= self.last_swept_source);
         for (&source, gaps) in sources {
             let state = self.sources.get_mut(&source).expect("the source was planned");
             if !state.may_have_closed_gaps {
                 continue;
             }
-            let from = if source == first_source { first_position } else { Position(0) };
+            let from = std::mem::take(&mut state.sweep_position);
             let mut swept = sink.list_gaps(source, from, remaining_count).await;
             swept.retain(|gap| gap.end != Gap::OPEN_END);
             state.may_have_closed_gaps = !swept.is_empty() || from != Position(0);
@@ -111,7 +121,7 @@ impl RescanPlanner {
             let swept_end = swept.last().map_or(from, |gap| gap.end);
             gaps.splice(..0, swept);
             if remaining_count == 0 {
-                self.sweep_position = (source, swept_end);
+                (self.last_swept_source, state.sweep_position) = (Some(source), swept_end);
                 return;
             }
         }

@@ -1,13 +1,14 @@
 //! A destination's credit accounting: decides what to ask of relayers and which bundles to accept.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, Gap, Position};
 use tokio::time::Instant;
 
 use super::blame::Blame;
-use crate::wire::{CreditGrant, Delivery};
+use crate::wire::{CreditGrant, Delivery, ExitFilter, RescanProgress};
 use crate::{
     CREDIT_WINDOW, DeliveryOutcome, DeliveryPath, Subscription, Violation, compute_bundle_credit,
 };
@@ -45,11 +46,13 @@ pub(super) struct QueuedBundle {
     connection_number: u64,
     /// For a rescan's bundle that the primary relayer should have delivered, the rescan's round.
     missed_round: Option<u64>,
+    is_from_full_scan: bool,
 }
 
 #[derive(Default)]
 pub(super) struct SubscriberState {
     sources: BTreeMap<ChainId, SourceState>,
+    pub filter: Arc<ExitFilter>,
     last_subscription_id: u64,
     connection_number: u64,
     rescan_round: u64,
@@ -59,6 +62,8 @@ pub(super) struct SubscriberState {
     grantable: BTreeSet<ChainId>,
     /// The sources whose gaps may have changed since the last rescan round.
     changed: BTreeSet<ChainId>,
+    /// The sources that need a new full scan.
+    unscanned: BTreeSet<ChainId>,
     has_rescan_credited: bool,
     blame: Blame,
     fault: Option<RelayerFault>,
@@ -73,7 +78,7 @@ struct SourceState {
     subscriptions: [Option<Subscription>; 2],
     /// By path, the credit of the bundles that the sink has not reported yet.
     queued_credits: [u64; 2],
-    /// That of the subscription. A rescan's is [`CREDIT_WINDOW`].
+    /// That of the subscription, or 0 for a source that has been blocked. A rescan's is [`CREDIT_WINDOW`].
     window: u64,
     /// The credit of the bundles that have arrived in order since the last rescan round.
     received_credit: u64,
@@ -98,6 +103,19 @@ impl SourceState {
     }
 }
 
+/// Returns the union of `gaps` as ascending, disjoint ones.
+fn merge_gaps(mut gaps: Vec<Gap>) -> Vec<Gap> {
+    gaps.sort_by_key(|gap| gap.start);
+    gaps.dedup_by(|next, previous| {
+        let overlaps = next.start < previous.end;
+        if overlaps {
+            previous.end = previous.end.max(next.end);
+        }
+        overlaps
+    });
+    gaps
+}
+
 impl SubscriberState {
     pub fn start_connection(&mut self) {
         self.connection_number += 1;
@@ -115,6 +133,9 @@ impl SubscriberState {
 
     /// Subscribes to `chain` anew unless it already has this `window`.
     pub fn set_source_window(&mut self, chain: ChainId, window: u64, now: Instant) {
+        if window == 0 && !self.sources.contains_key(&chain) {
+            return;
+        }
         let source = self.sources.entry(chain).or_default();
         if std::mem::replace(&mut source.window, window) != window {
             source.subscriptions[DeliveryPath::Subscription as usize] = None;
@@ -122,8 +143,23 @@ impl SubscriberState {
         }
     }
 
+    /// Handles a change of the policy or of the listed tokens. Even with the same `filter`, the sink
+    /// may have refused exits that it now accepts.
+    pub fn set_filter(&mut self, filter: Arc<ExitFilter>, now: Instant) {
+        if std::mem::replace(&mut self.filter, filter) != self.filter {
+            self.drop_subscriptions(now);
+        }
+        self.unscanned.extend(self.list_sources());
+    }
+
+    /// Leaves out the blocked ones.
     pub fn list_sources(&self) -> Vec<ChainId> {
-        self.sources.keys().copied().collect()
+        let sources = self.sources.iter().filter(|(_, source)| source.window > 0);
+        sources.map(|(chain, _)| *chain).collect()
+    }
+
+    pub fn take_unscanned_sources(&mut self) -> BTreeSet<ChainId> {
+        std::mem::take(&mut self.unscanned)
     }
 
     pub fn get_next_subscription_time(&self) -> Option<Instant> {
@@ -139,7 +175,7 @@ impl SubscriberState {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.changed.is_empty()
+        !self.changed.is_empty() || !self.unscanned.is_empty()
     }
 
     /// Creates the subscriptions that are due. `cursors` are the sink's.
@@ -189,10 +225,11 @@ impl SubscriberState {
         (std::mem::take(&mut self.changed), std::mem::take(&mut self.has_rescan_credited))
     }
 
-    /// Replaces the previous round's rescans by ones for `gaps`.
+    /// Replaces the previous round's rescans by ones for `gaps` and `full_scan_gaps`.
     pub fn start_rescan_round(
         &mut self,
         mut gaps: BTreeMap<ChainId, Vec<Gap>>,
+        full_scan_gaps: &BTreeMap<ChainId, Vec<Gap>>,
     ) -> Vec<(ChainId, Subscription)> {
         self.rescan_round += 1;
         let rescans = self.sources.iter_mut().filter_map(|(chain, source)| {
@@ -209,11 +246,24 @@ impl SubscriberState {
             }
             self.last_subscription_id += 1;
             let credit = source.compute_free_credit(DeliveryPath::Rescan);
-            let rescan = Subscription::from_gaps(self.last_subscription_id, credit, gaps);
+            gaps.extend(full_scan_gaps.get(chain).into_iter().flatten());
+            let rescan = Subscription {
+                reports_progress: full_scan_gaps.contains_key(chain),
+                ..Subscription::from_gaps(self.last_subscription_id, credit, merge_gaps(gaps))
+            };
             source.subscriptions[DeliveryPath::Rescan as usize] = Some(rescan.clone());
             Some((*chain, rescan))
         });
         rescans.collect()
+    }
+
+    /// Returns the position before which this round's rescan of `chain` has received every exit.
+    pub fn finish_rescan(&mut self, chain: ChainId, progress: Option<RescanProgress>) -> Position {
+        let source = self.sources.get_mut(&chain).expect("the source was added");
+        let rescan = source.subscriptions[DeliveryPath::Rescan as usize].take();
+        let mut rescan = rescan.expect("the round has a rescan of the source");
+        progress.into_iter().for_each(|progress| rescan.apply_progress(progress));
+        rescan.get_position()
     }
 
     /// Returns `None` for a bundle that belongs to no present subscription.
@@ -230,6 +280,7 @@ impl SubscriberState {
             return Ok(None);
         };
         let previous_position = subscription.get_position();
+        let is_from_full_scan = subscription.reports_progress;
         let accepted = subscription.accept_bundle(&bundle.exits, *is_fresh);
         accepted.map_err(|violation| RelayerFault::Violation(chain, violation))?;
         let credit = compute_bundle_credit(bundle.exits.len());
@@ -249,6 +300,7 @@ impl SubscriberState {
             previous_position,
             connection_number: self.connection_number,
             missed_round: is_missed.then_some(self.rescan_round),
+            is_from_full_scan,
         }))
     }
 
@@ -273,7 +325,9 @@ impl SubscriberState {
                 }
             }
             // A later round asks again.
-            (_, DeliveryPath::Rescan) => {}
+            (_, DeliveryPath::Rescan) => {
+                self.unscanned.extend(bundle.is_from_full_scan.then_some(chain));
+            }
             (DeliveryOutcome::Dropped, _) => {
                 self.suspend_source(bundle, MAX_DROPPED_SUSPENSION, now);
             }

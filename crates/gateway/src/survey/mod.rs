@@ -5,6 +5,7 @@
 
 mod planner;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,11 +32,12 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
-    let (mut planner, cache) = (Planner::default(), CheckpointCache::default());
+    let mut planners = [Planner::default(), Planner::new_before_cursor()];
+    let cache = CheckpointCache::default();
     let mut log_times = Vec::new();
     loop {
         let started_at = Instant::now();
-        let survey = gateway.survey_deliveries(&mut planner, &cache).await;
+        let survey = gateway.survey_deliveries(&mut planners, &cache).await;
         log_times.retain(|(_, time)| *time + MIN_LOG_INTERVAL > started_at);
         for problem in survey.list_problems(|_| true) {
             if log_times.iter().all(|(kind, _)| *kind != problem.kind) {
@@ -52,7 +54,7 @@ pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
 impl Gateway {
     async fn survey_deliveries(
         &self,
-        planner: &mut Planner,
+        planners: &mut [Planner; 2],
         cache: &CheckpointCache,
     ) -> DeliverySurvey {
         let registry = self.backend.get_registry();
@@ -63,7 +65,12 @@ impl Gateway {
         }));
         let calls = chains.iter().map(|chain| async {
             let report = self.ask_sequencer(*chain, GetDeliveryReport).await?;
-            let lengths = [report.cursors.len(), report.exit_ends.len(), report.held_ranges.len()];
+            let lengths = [
+                report.cursors.len(),
+                report.exit_ends.len(),
+                report.held_ranges.len(),
+                report.unscanned_positions.len(),
+            ];
             // The chain may know a later registry.
             lengths.iter().all(|length| *length <= 2 * chain_count as usize + 256).then_some(report)
         });
@@ -80,14 +87,15 @@ impl Gateway {
                 None => survey.unreachable_chains.push(chain),
             }
         }
-        let probes = planner.plan_probes(&reports, registry.get_version());
+        let probes =
+            planners.each_mut().map(|it| it.plan_probes(&reports, registry.get_version())).concat();
         // The time is read first, so that an exit was at least this old when it was found waiting.
         if !probes.is_empty()
             && let Ok(status) = self.fetch_network_status().await
         {
             let findings = join_all(probes.iter().map(|probe| self.run_probe(*probe, cache))).await;
             for (probe, finding) in probes.into_iter().zip(findings) {
-                planner.record_probe(probe, finding);
+                planners[usize::from(probe.is_before_cursor)].record_probe(probe, finding);
                 if let Some(Finding { position, certified_at_ms: Some(time_ms) }) = finding {
                     let Probe { source, destination, .. } = probe;
                     let age_ms = status.checkpoint.checkpoint.time_ms.saturating_sub(time_ms);
@@ -101,6 +109,8 @@ impl Gateway {
             }
         }
         survey.undelivered_exits.sort_by_key(|exit| std::cmp::Reverse(exit.age_ms));
+        let mut pairs = BTreeSet::new();
+        survey.undelivered_exits.retain(|exit| pairs.insert((exit.source, exit.destination)));
         survey
     }
 
@@ -122,9 +132,12 @@ impl Gateway {
     /// Returns `None` if a chain gives no valid answer.
     async fn examine_bundle(
         &self,
-        Probe { source, destination, from }: Probe,
+        Probe { source, destination, mut from, is_before_cursor }: Probe,
         cache: &CheckpointCache,
     ) -> Option<Finding> {
+        if is_before_cursor {
+            from = from.max(self.ask_sequencer(destination, FindGapStart { source, from }).await?);
+        }
         let Some(bundle) =
             self.ask_sequencer(source, GetIncomingExits { destination, from }).await?
         else {

@@ -1,7 +1,8 @@
 //! Decides which pairs of chains a survey examines exit by exit.
 //!
 //! A pair is *behind* if its source has an automatic exit after its destination's cursor. That exit
-//! may still be held by a policy, or have been claimed by hand, which only a probe can tell.
+//! may still be held by a policy, or have been claimed by hand, which only a probe can tell. A second planner
+//! treats as behind the pairs whose destination has yet to scan its gaps before the cursor.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,8 @@ pub struct Probe {
     pub source: ChainId,
     pub destination: ChainId,
     pub from: Position,
+    /// Most exits before the cursor are claimed, so such a probe goes from gap to gap.
+    pub is_before_cursor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +35,7 @@ pub struct Finding {
 
 #[derive(Default)]
 pub struct Planner {
+    is_before_cursor: bool,
     round: u64,
     /// The pairs that are behind, by source and destination.
     pairs: BTreeMap<(ChainId, ChainId), PairState>,
@@ -50,6 +54,10 @@ fn get_position(positions: &[Position], chain: ChainId) -> Position {
 }
 
 impl Planner {
+    pub fn new_before_cursor() -> Self {
+        Self { is_before_cursor: true, ..Self::default() }
+    }
+
     pub fn plan_probes(
         &mut self,
         reports: &Reports,
@@ -58,22 +66,31 @@ impl Planner {
         self.round += 1;
         let mut previous_pairs = std::mem::take(&mut self.pairs);
         let (mut confirmed, mut unconfirmed) = (Vec::new(), Vec::new());
+        let unscanned_positions =
+            BTreeMap::from_iter(reports.iter().flat_map(|(destination, report)| {
+                let positions = report.unscanned_positions.iter();
+                positions.map(|&(source, position)| ((source, *destination), position))
+            }));
         for (&source, sent) in reports {
             let held_ranges = BTreeMap::from_iter(sent.held_ranges.iter().copied());
             for (&destination, received) in reports {
-                let cursor = get_position(&received.cursors, source);
-                let end = get_position(&sent.exit_ends, destination);
-                if cursor >= end || source == destination {
+                let mut start = get_position(&received.cursors, source);
+                let mut end = get_position(&sent.exit_ends, destination);
+                if self.is_before_cursor {
+                    let position = unscanned_positions.get(&(source, destination));
+                    (start, end) = (position.copied().unwrap_or(start), start);
+                }
+                if start >= end || source == destination {
                     continue;
                 }
                 let policy_versions = (received.policy_version, registry_version);
                 let pair = previous_pairs.remove(&(source, destination));
                 let mut pair = pair
                     .filter(|pair| {
-                        pair.policy_versions == policy_versions && pair.finding.position >= cursor
+                        pair.policy_versions == policy_versions && pair.finding.position >= start
                     })
                     .unwrap_or(PairState {
-                        finding: Finding { position: cursor, certified_at_ms: None },
+                        finding: Finding { position: start, certified_at_ms: None },
                         policy_versions,
                         waiting_since_round: self.round,
                     });
@@ -84,7 +101,12 @@ impl Planner {
                 {
                     *position = held.end;
                 }
-                let probe = Probe { source, destination, from: *position };
+                let probe = Probe {
+                    source,
+                    destination,
+                    from: *position,
+                    is_before_cursor: self.is_before_cursor,
+                };
                 match certified_at_ms {
                     Some(time_ms) => confirmed.push((*time_ms, probe)),
                     None if probe.from < end => {
@@ -128,8 +150,12 @@ mod tests {
     use super::*;
 
     const CHAIN_COUNT: usize = 300;
-    const PROBE: Probe =
-        Probe { source: ChainId(298), destination: ChainId(299), from: Position(7) };
+    const PROBE: Probe = Probe {
+        source: ChainId(298),
+        destination: ChainId(299),
+        from: Position(7),
+        is_before_cursor: false,
+    };
 
     /// Only the pair of [`PROBE`] is behind.
     fn build_reports() -> Reports {
@@ -163,6 +189,18 @@ mod tests {
         assert_eq!(planner.plan_probes(&reports, RegistryVersion(0)), []);
         reports.get_mut(&PROBE.destination).unwrap().policy_version += 1;
         assert_eq!(planner.plan_probes(&reports, RegistryVersion(0)), [PROBE]);
+    }
+
+    #[test]
+    fn gaps_before_the_cursor_are_examined_while_their_full_scan_is_overdue() {
+        let (mut planner, mut reports) = (Planner::new_before_cursor(), build_reports());
+        assert_eq!(planner.plan_probes(&reports, RegistryVersion(0)), []);
+        let probe = Probe { from: Position(2), is_before_cursor: true, ..PROBE };
+        let report = reports.get_mut(&probe.destination).unwrap();
+        report.unscanned_positions.push((probe.source, probe.from));
+        assert_eq!(planner.plan_probes(&reports, RegistryVersion(0)), [probe]);
+        planner.record_probe(probe, Some(Finding { position: PROBE.from, certified_at_ms: None }));
+        assert_eq!(planner.plan_probes(&reports, RegistryVersion(0)), []);
     }
 
     #[test]

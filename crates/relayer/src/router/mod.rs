@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use buttonwood_delivery::wire::{
-    Delivery, ExitFilter, PublisherRequest, RelayRequest, TARGET_MESSAGE_BYTES,
+    Delivery, ExitFilter, PublisherRequest, RelayRequest, RescanProgress, TARGET_MESSAGE_BYTES,
 };
 use buttonwood_delivery::{CREDIT_WINDOW, DeliveryPath, FilterCache, MAX_CREDIT_WINDOW, Violation};
 use buttonwood_protocol::ChainId;
@@ -164,6 +164,26 @@ impl Router {
             pushed.expect("the queue has capacity");
         }
         Ok(())
+    }
+
+    pub fn apply_progress(&mut self, source: ChainId, reports: Vec<RescanProgress>) {
+        let Some(table) = self.sources.get_mut(&source) else { return };
+        for progress in reports {
+            if let Some(route) = table.get_route(progress.chain, DeliveryPath::Rescan) {
+                route.subscription.apply_progress(progress);
+            }
+        }
+    }
+
+    pub fn list_progress(&mut self, destination: ChainId) -> Vec<RescanProgress> {
+        let reports = self.sources.iter_mut().filter_map(|(source, table)| {
+            let route = table.get_route(destination, DeliveryPath::Rescan)?;
+            route.subscription.reports_progress.then(|| RescanProgress {
+                subscription_id: route.destination_id,
+                ..route.subscription.get_progress(*source)
+            })
+        });
+        reports.collect()
     }
 
     /// Returns the session's next message, and whether more bundles are waiting.

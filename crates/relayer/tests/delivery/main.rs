@@ -4,6 +4,7 @@ mod cluster;
 mod failures;
 mod floods;
 mod healthy;
+mod held_exits;
 mod isolation;
 mod lying_nodes;
 mod mock_chain;

@@ -11,6 +11,7 @@ use buttonwood_delivery::{
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimMode, ClaimPolicy, Gap, Position, Registry,
+    VersionedPolicy,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -23,6 +24,7 @@ pub struct MockChain {
     state: Mutex<ChainState>,
     pub epochs: broadcast::Sender<CertifiedExits>,
     pub leader: watch::Sender<Option<u8>>,
+    policy: watch::Sender<Arc<VersionedPolicy>>,
     cache: CheckpointCache,
 }
 
@@ -54,12 +56,21 @@ impl MockChain {
             state: Mutex::default(),
             epochs: broadcast::Sender::new(EPOCH_CHANNEL_CAPACITY),
             leader: watch::Sender::new(Some(0)),
+            policy: watch::Sender::default(),
             cache: CheckpointCache::default(),
         })
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, ChainState> {
         self.state.lock().unwrap()
+    }
+
+    /// Changes [`ChainState::filter`], and gives it to a running subscriber as the next version.
+    pub fn update_policy(&self, update: impl FnOnce(&mut ClaimPolicy)) {
+        let policy = &mut self.lock_state().filter;
+        update(policy);
+        let version = self.policy.borrow().version + 1;
+        self.policy.send_replace(Arc::new(VersionedPolicy { version, policy: policy.clone() }));
     }
 
     pub async fn run_replica(self: Arc<Self>, context: NodeContext, index: u8) {
@@ -69,11 +80,11 @@ impl MockChain {
         loop {
             leader.wait_for(|leader| *leader == Some(index)).await.unwrap();
             self.lock_state().queue.clear();
-            let filter = self.lock_state().filter.clone();
+            self.update_policy(|_| {});
             tokio::select! {
                 _ = leader.wait_for(|leader| *leader != Some(index)) => {}
                 () = publisher.serve(self.clone(), self.epochs.subscribe()) => unreachable!(),
-                () = run_subscriber(&context, filter, self.clone(), Arc::default()) => unreachable!(),
+                () = run_subscriber(&context, self.policy.subscribe(), self.clone(), Arc::default()) => unreachable!(),
                 () = self.commit_bundles(&context) => unreachable!(),
             }
         }

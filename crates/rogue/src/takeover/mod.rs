@@ -20,7 +20,7 @@ use buttonwood_deployment::LoadedNode;
 use buttonwood_messages::chain::{ChainService, ClientRequest};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
-    Certificate, CheckpointCache, ClaimBundle, ClaimPolicy, EpochInput, EpochRecord, encode,
+    Certificate, CheckpointCache, ClaimBundle, EpochInput, EpochRecord, encode,
 };
 use buttonwood_transport::serve_rpc;
 use futures::FutureExt;
@@ -83,7 +83,7 @@ pub(crate) async fn run_rogue_chain(
     tokio::select! {
         result = chain.run_pipeline() => result,
         never = chain.publish_exits() => Ok(never),
-        () = run_subscriber(&context, ClaimPolicy::default(), chain.clone(), Arc::default()) => {
+        () = run_subscriber(&context, watch::Sender::default().subscribe(), chain.clone(), Arc::default()) => {
             unreachable!("the subscriber never returns")
         }
     }
