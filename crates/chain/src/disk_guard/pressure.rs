@@ -16,6 +16,8 @@ const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// A disk is checked often enough that it cannot become low unnoticed at this rate.
 const MAX_FILL_BYTES_PER_SECOND: u64 = 1 << 30;
 const MAX_CHECK_INTERVAL_SECONDS: u64 = 30;
+/// An estimate of what a replica stores for one claim.
+const STORED_CLAIM_BYTES: u64 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DiskPressure {
@@ -36,10 +38,11 @@ pub fn compute_check_interval(space: DiskSpace) -> Duration {
 }
 
 /// One replica's growth since its disk became low, or since space was last freed beyond that point.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GrowthBaseline {
     available_bytes: u64,
     stored_bytes: u64,
+    is_filling: bool,
 }
 
 impl GrowthBaseline {
@@ -50,14 +53,36 @@ impl GrowthBaseline {
         stored_bytes: u64,
     ) -> Option<DiskPressure> {
         baseline.take_if(|baseline| available_bytes > baseline.available_bytes);
-        let baseline = baseline.get_or_insert(Self { available_bytes, stored_bytes });
-        let reserve_bytes = (size_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
-        let allowance_bytes = baseline.available_bytes.max(reserve_bytes) / ALLOWANCE_DIVISOR;
-        if stored_bytes.saturating_sub(baseline.stored_bytes) > allowance_bytes {
+        let baseline =
+            baseline.get_or_insert(Self { available_bytes, stored_bytes, is_filling: false });
+        let mut allowance_bytes = baseline.compute_allowance(size_bytes);
+        if baseline.is_filling {
+            // A start or a compaction deletes some obsolete files, which new work would create again.
+            allowance_bytes -= allowance_bytes / 4;
+        }
+        baseline.is_filling = stored_bytes.saturating_sub(baseline.stored_bytes) > allowance_bytes;
+        if baseline.is_filling {
             return Some(DiskPressure::Filling);
         }
-        (available_bytes < reserve_bytes).then_some(DiskPressure::Exhausted)
+        (available_bytes < compute_reserve(size_bytes)).then_some(DiskPressure::Exhausted)
     }
+
+    /// Once half of the allowance is used, returns how many claims fit in the rest. A source that has added
+    /// as many since then is stopped, so each leaves a share to the others and to the chain's own users.
+    pub fn compute_claim_limit(&self, space: DiskSpace, stored_bytes: u64) -> Option<u64> {
+        let allowance_bytes = self.compute_allowance(space.size_bytes);
+        let remaining_bytes =
+            allowance_bytes.saturating_sub(stored_bytes.saturating_sub(self.stored_bytes));
+        (remaining_bytes < allowance_bytes / 2).then_some(remaining_bytes / STORED_CLAIM_BYTES)
+    }
+
+    fn compute_allowance(&self, size_bytes: u64) -> u64 {
+        self.available_bytes.max(compute_reserve(size_bytes)) / ALLOWANCE_DIVISOR
+    }
+}
+
+fn compute_reserve(size_bytes: u64) -> u64 {
+    (size_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES)
 }
 
 /// Returns why the chain takes no new work. `pressures` are by replica index. One exhausted disk is no

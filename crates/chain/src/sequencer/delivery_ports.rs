@@ -25,7 +25,10 @@ impl ClaimSink for Sequencer {
         path: DeliveryPath,
         report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
     ) {
-        if self.chain.disk_guard.get_problem().is_some() {
+        let guard = &self.chain.disk_guard;
+        if guard.get_problem().is_some()
+            || guard.check_source(self.chain.id, bundle.source.chain).is_err()
+        {
             return report(DeliveryOutcome::Dropped);
         }
         self.submit_delivery(ClaimJob { bundle, origin: ClaimOrigin::Relayer { path, report } });

@@ -181,6 +181,9 @@ impl Sequencer {
         let id = self.chain.id;
         self.check_first_certificate()?;
         self.chain.disk_guard.check_space(id)?;
+        if let Job::Claims(claims) = &job {
+            self.chain.disk_guard.check_source(id, claims.bundle.source.chain)?;
+        }
         if self.shell.is_pipeline_full() {
             let message = format!("chain {id} has {MAX_UNCERTIFIED_EPOCHS} uncertified epochs");
             return Err(match &self.chain.progress.lock().problem {

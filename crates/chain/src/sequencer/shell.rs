@@ -258,6 +258,7 @@ impl Sequencer {
 
     fn record_commit(&self, epoch: Arc<Epoch>, received_at: Option<Instant>) {
         self.chain.metrics.record_commit(&epoch);
+        self.chain.disk_guard.record_claims(epoch.executed.credits.iter().map(|it| it.source));
         if let Some(received_at) = received_at {
             self.chain.metrics.delivery.record_operation(epoch.get_header().height, received_at);
         }

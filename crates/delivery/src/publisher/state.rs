@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use buttonwood_protocol::{ChainId, Gap, NodeId, measure_encoding};
+use buttonwood_protocol::{ChainId, Gap, NodeId, Position, measure_encoding};
 use tokio::time::Instant;
 
 use super::bundling::{ExitRun, build_messages, list_exit_runs, list_manual_ranges};
@@ -44,6 +44,9 @@ struct Connection {
     /// By path.
     tables: [SubscriptionTable; 2],
     filters: FilterCache,
+    /// By destination, when it was first sent fresh bundles in the last [`MIN_RESCAN_AGE`], and their end.
+    /// It outlives a subscription, because fresh bundles cost no look-up and so have no other bound.
+    fresh_ends: BTreeMap<ChainId, (Instant, Position)>,
     outbox: VecDeque<(Publication, usize)>,
     outbox_bytes: usize,
 }
@@ -353,6 +356,11 @@ impl Connection {
                         || Some(start)
                             < index.get_exit_end(run.destination, DeliveryPath::Rescan, now))
                 {
+                    let sent = self.fresh_ends.entry(run.destination).or_insert((now, Position(0)));
+                    if sent.0 + MIN_RESCAN_AGE <= now {
+                        *sent = (now, Position(0));
+                    }
+                    subscription.fresh_position = subscription.fresh_position.max(sent.1);
                     bundles.extend(run.take_bundle(
                         &certified.log,
                         filter,
@@ -360,6 +368,7 @@ impl Connection {
                         capacity,
                         true,
                     ));
+                    sent.1 = subscription.fresh_position;
                 }
                 continue;
             }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use buttonwood_messages::Call;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, GetIncomingExits};
-use buttonwood_messages::health::{DeliverySurvey, GetDeliveryReport, UndeliveredExit};
+use buttonwood_messages::health::{
+    DeliverySurvey, FindGapStart, GetDeliveryReport, UndeliveredExit,
+};
 use buttonwood_messages::listing::{FilterUnclaimed, GetPolicyHolds};
 use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimMode, Registry, VerifiedClaims,

@@ -1,8 +1,12 @@
 //! A backlog, a relayer or a destination takes all that it can of a source. Times are simulated.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use buttonwood_delivery::wire::{ForwardedSubscription, PublisherRequest, PublisherService};
+use buttonwood_delivery::wire::{
+    ForwardedSubscription, PublisherRequest, PublisherService, RelayRequest, SubscriptionService,
+};
 use buttonwood_delivery::{CREDIT_WINDOW, DeliveryPath, Subscription};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::build_withdrawal;
@@ -46,6 +50,41 @@ fn exit_that_found_the_window_full_overtakes_the_backlog_once_credit_returns() {
     cluster.run_for_ms(900);
     let credits = &cluster.get_chain(DESTINATION).lock_state().credits;
     assert!(credits.contains_key(&(ChainId(SOURCE), Position(100_000))) && credits.len() < 100_000);
+}
+
+/// Subscribes to [`SOURCE`] from position 0 every 50 ms, and counts the exits of fresh bundles.
+async fn resubscribe_repeatedly(context: NodeContext, fresh_count: Arc<AtomicUsize>) {
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let (sender, mut receiver) =
+        context.endpoint.open::<SubscriptionService>(PRIMARY_RELAYER).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok(deliveries) = receiver.receive().await {
+            let fresh = deliveries.iter().filter(|delivery| delivery.is_fresh);
+            fresh_count.fetch_add(fresh.map(|it| it.bundle.exits.len()).sum(), Ordering::Relaxed);
+        }
+    });
+    let subscription = Subscription::from_cursor(1, CREDIT_WINDOW, Position(0));
+    let (filter, subscriptions) = (Default::default(), vec![(ChainId(SOURCE), subscription)]);
+    let request = RelayRequest::Subscribe { filter, subscriptions };
+    while sender.send(&request).await.is_ok() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[test]
+fn resubscriptions_get_each_recent_exit_at_most_twice() {
+    let (mut cluster, fresh_count) = (Cluster::new(), Arc::new(AtomicUsize::new(0)));
+    let shared_count = fresh_count.clone();
+    cluster.start_node(get_replica(DESTINATION, 0), move |context| {
+        resubscribe_repeatedly(context, shared_count.clone())
+    });
+    cluster.start_remaining_nodes();
+    for _ in 0..40 {
+        cluster.publish_exits(SOURCE, 10);
+        cluster.run_for_ms(200);
+    }
+    let fresh_count = fresh_count.load(Ordering::Relaxed);
+    assert!((1..=2 * 400).contains(&fresh_count), "fresh_count={fresh_count}");
 }
 
 /// Asks [`SOURCE`] again and again for all of its exits to [`OTHER_CHAIN`].

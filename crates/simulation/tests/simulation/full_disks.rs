@@ -106,3 +106,46 @@ fn credits_wait_while_two_disks_of_their_destination_are_nearly_full_but_not_for
     set_available_bytes(&mut cluster, replicas[1], DISK_BYTES / 2);
     assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 3);
 }
+
+#[test]
+fn a_source_that_fills_its_destinations_disk_stops_only_its_own_claims() {
+    let mut cluster = start_cluster();
+    let replica = find_follower(&mut cluster, DESTINATION);
+    set_available_bytes(&mut cluster, replica, DISK_BYTES / 11);
+    for _ in 0..120 {
+        cluster.run_as_operator("withdrawing", |client| async move {
+            client
+                .submit_operations(vec![sign_withdrawal(&client, 100, ClaimMode::Automatic)])
+                .await
+        });
+        cluster.simulation.run_for(SECOND / 4);
+    }
+    assert_eq!(read_disk_problem(&mut cluster, DESTINATION), None);
+    transfer_locally(&mut cluster, DESTINATION);
+    let claim = cluster.run_as_operator("reading the last claim", move |client| async move {
+        let position = buttonwood_protocol::Position(11_999);
+        let request = buttonwood_messages::chain::GetClaim { source: SOURCE, position };
+        client.retry_call(DESTINATION, request).await.unwrap()
+    });
+    assert!(claim.is_none());
+
+    set_available_bytes(&mut cluster, replica, DISK_BYTES / 2);
+    assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 12_000);
+}
+
+#[test]
+fn a_restart_does_not_renew_a_replicas_allowance() {
+    let mut cluster = start_cluster();
+    let filler = find_follower(&mut cluster, SOURCE);
+    set_available_bytes(&mut cluster, filler, DISK_BYTES / 20);
+    // One call exceeds the allowance by more than the obsolete files that a start deletes.
+    cluster.run_as_operator("filling the disk", |client| async move {
+        let withdrawals = (0..20).map(|_| sign_withdrawal(&client, 1_000, ClaimMode::Manual));
+        client.submit_operations(withdrawals.collect()).await
+    });
+    cluster.simulation.run_for(10 * SECOND);
+    assert!(read_disk_problem(&mut cluster, SOURCE).is_some());
+    cluster.restart_machine(cluster.get_machine(filler));
+    cluster.simulation.run_for(20 * SECOND);
+    assert!(read_disk_problem(&mut cluster, SOURCE).is_some(), "the chain has resumed");
+}

@@ -164,3 +164,26 @@ fn a_killed_sequencer_credits_each_claim_once_at_the_fixed_cadence() {
 fn a_paused_sequencer_credits_each_claim_once_at_the_fixed_cadence() {
     interrupt_at_every_step(EpochCadence::Fixed, Fault::Pause);
 }
+
+#[test]
+fn fixed_cadence_credits_more_than_a_credit_window_in_one_slot() {
+    let mut configuration = Configuration::new(1);
+    configuration.chains[DESTINATION.0 as usize].epoch_cadence = EpochCadence::Fixed;
+    let mut cluster = Cluster::start(configuration);
+    let mut positions = Vec::new();
+    // Over three windows within the quota, in less than a slot.
+    for _ in 0..10 {
+        positions.push(cluster.run_as_operator("withdrawing", |client| async move {
+            let withdrawals =
+                (0..10).map(|_| sign_withdrawal(&client, 1_000, ClaimMode::Automatic));
+            client.submit_operations(withdrawals.collect()).await[9].get_exits()[999].position
+        }));
+    }
+    cluster.simulation.run_for(12 * SECOND);
+    cluster.run_as_operator("reading the claims", |client| async move {
+        for position in positions {
+            let request = buttonwood_messages::chain::GetClaim { source: SOURCE, position };
+            assert!(client.retry_call(DESTINATION, request).await.unwrap().is_some(), "{position}");
+        }
+    });
+}

@@ -167,6 +167,10 @@ impl Schedule {
         match self.cadence {
             EpochCadence::Adaptive if self.draft_status.has_work => sealed_at + self.min_interval,
             EpochCadence::Adaptive => sealed_at + IDLE_EPOCH_INTERVAL,
+            // Waiting for the slot would limit a pair of chains to one credit window in each.
+            EpochCadence::Fixed if self.draft_status.is_window_exhausted => {
+                self.slot_start.min(sealed_at + self.min_interval)
+            }
             // Only a certificate reports the quota's refill, so waiting for the slot would limit the
             // chain to one burst in two slots.
             EpochCadence::Fixed if self.draft_status.is_quota_exhausted => {

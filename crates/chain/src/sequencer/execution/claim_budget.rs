@@ -12,7 +12,7 @@ use crate::sequencer::job::{ClaimJob, ClaimOrigin};
 
 const OVER_QUOTA_BUDGET: Quota = Quota { exits_per_second: 1_000, burst_seconds: 1 };
 /// A younger delivery never waits, because its source's quota has just bounded it.
-const MIN_BACKLOG_AGE_MS: u64 = 2_500;
+pub const MIN_BACKLOG_AGE_MS: u64 = 2_500;
 
 #[derive(Default)]
 pub struct ClaimBudgets {

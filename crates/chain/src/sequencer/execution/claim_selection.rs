@@ -1,7 +1,7 @@
 //! Decides which exits of a verified bundle the draft credits: those that are unspent, accepted by
 //! the policy and within their source's budget.
 
-use buttonwood_delivery::DeliveryPath;
+use buttonwood_delivery::{DeliveryPath, compute_bundle_credit};
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -68,6 +68,8 @@ impl Execution<'_> {
             let cursor = bundle.exits.last().map(|exit| (source, exit.position.next()));
             self.executor.draft.content.delivery_cursors.extend(cursor);
         }
+        let credit = compute_bundle_credit(bundle.exits.len());
+        let certified_at_ms = bundle.inclusion.get_checkpoint().time_ms;
         let mut is_credited = selections.iter().map(|selection| *selection == Selection::Credit);
         if let Some(bundle) = bundle.retain_exits(|_| is_credited.next() == Some(true)) {
             let keys = bundle.exits.iter().map(|exit| (exit.payment.recipient, exit.payment.token));
@@ -89,6 +91,9 @@ impl Execution<'_> {
             };
             Ok(())
         }));
+        if required_height == draft_height && matches!(origin, ClaimOrigin::Relayer { .. }) {
+            self.executor.draft.hold_credit(source, credit, certified_at_ms);
+        }
         let decisions = ClaimDecisions { results, credited_count };
         self.add_reply(required_height, PendingReply::Claims(origin, Ok(decisions)));
         None

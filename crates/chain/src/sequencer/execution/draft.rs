@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use buttonwood_delivery::CREDIT_WINDOW;
 use buttonwood_protocol::limits::{
     MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
     MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
@@ -14,6 +15,7 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 
 use super::Rules;
+use super::claim_budget::MIN_BACKLOG_AGE_MS;
 use super::overlay::Overlay;
 use crate::sequencer::job::{Job, VerifiedJob, VerifiedOperation};
 use crate::state::tables::ItemLocation;
@@ -23,6 +25,10 @@ pub const MIN_EPOCH_BYTES: usize = 1 << 20;
 pub const MAX_EPOCH_BYTES: usize = 6 << 20;
 /// The most runs of claims, tokens and destinations together in one epoch.
 const MAX_MAP_UPDATES: usize = 3_300;
+/// A source's credit returns only with the commit. With this much of it in the draft, its subscription
+/// is about to stop. A backlog has less credit in flight.
+const MAX_HELD_CREDIT: u64 = CREDIT_WINDOW / 2;
+const MAX_HELD_BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 10;
 
 // Upper bounds on what an item adds to an epoch's record, apart from pruned maps. With its ledger
 // changes, an entry is at most half as large again.
@@ -50,6 +56,8 @@ pub struct DraftStatus {
     pub has_work: bool,
     /// Set when a withdrawal was refused for lack of quota.
     pub is_quota_exhausted: bool,
+    /// Set when the draft holds so much of a source's credit that further exits may be waiting for it.
+    pub is_window_exhausted: bool,
     /// Set when an item did not fit.
     pub is_full: bool,
 }
@@ -82,6 +90,8 @@ pub struct Draft {
     destinations: HashSet<ChainId>,
     token_operation_count: usize,
     checkpoints: BTreeMap<u64, Checkpoint>,
+    /// By source, the credit of the deliveries whose replies wait for this draft.
+    held_credits: BTreeMap<ChainId, u64>,
 }
 
 impl Draft {
@@ -97,6 +107,7 @@ impl Draft {
             destinations: HashSet::default(),
             token_operation_count: 0,
             checkpoints: BTreeMap::new(),
+            held_credits: BTreeMap::new(),
         }
     }
 
@@ -143,6 +154,16 @@ impl Draft {
         content.operation_hashes.push(verified.hashes);
         content.operations.push(verified.signed);
         ItemLocation { height: content.height, index }
+    }
+
+    /// Records a delivery whose reply waits for this draft.
+    pub fn hold_credit(&mut self, source: ChainId, credit: u64, certified_at_ms: u64) {
+        let held_credit = self.held_credits.entry(source).or_default();
+        *held_credit += credit;
+        let is_backlog =
+            self.content.timestamp_ms.saturating_sub(certified_at_ms) >= MIN_BACKLOG_AGE_MS;
+        let limit = if is_backlog { MAX_HELD_BACKLOG_CREDIT } else { MAX_HELD_CREDIT };
+        self.status.is_window_exhausted |= *held_credit >= limit;
     }
 
     /// Adds a bundle that the ledger has credited.

@@ -1,0 +1,37 @@
+"""MON-3: `status` is healthy while an exit before its destination's cursor is allowed, but not credited.
+
+Chain 1 holds an exit that is below its minimum, and credits a later one. No relayer can then connect to chain 0, and the
+minimum is removed. With --control, there is no later exit, so the held one is after the cursor.
+"""
+
+import os
+import time
+
+from harness import IS_CONTROL, HarnessError, require, run_test, wait_until
+from protocol import format_address
+
+TIMEOUT_SECONDS = 60
+
+
+def test_survey(network):
+    network.start(2)
+    recipient = format_address(os.urandom(20))
+    network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=3base")
+    amounts = [1, 500, 2] + ([] if IS_CONTROL else [500])
+    for amount in amounts:
+        network.withdraw(0, [(1, recipient, "0:0", amount)])
+    expected_balance = 500 * amounts.count(500)
+    require(lambda: network.get_balance(1, recipient, "0:0") == expected_balance, "the accepted exits are credited")
+    network.block_connections(
+        [(relayer, replica) for relayer in network.list_nodes("relayer") for replica in network.list_nodes("chain-0")]
+    )
+    time.sleep(10)  # The rules drop only a client's packets, so its open connections have to time out.
+    network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=2base")
+    delay = wait_until(lambda: "exits_undelivered" in str(network.run_checked("status")), TIMEOUT_SECONDS, 1)
+    if network.get_balance(1, recipient, "0:0") != expected_balance:
+        raise HarnessError("the exit was delivered in spite of the partition")
+    got = f"none in {TIMEOUT_SECONDS} s" if delay is None else f"it after {delay:.0f} s"
+    return delay is None, f"expected the problem exits_undelivered; got {got}"
+
+
+run_test(test_survey)
