@@ -65,6 +65,8 @@ pub(crate) struct ReplicaContext {
     pub outdated_candidate_term: watch::Sender<u64>,
     pub applier: SharedApplier,
     pub storage_health: StorageHealth,
+    /// Whether the start has found the store damaged, and has loaded an empty one instead.
+    pub started_with_substitute: bool,
     pub role: watch::Sender<Role>,
     /// The last term whose leadership this replica gave away, or 0.
     pub resigned_term: AtomicU64,
@@ -146,6 +148,7 @@ impl ReplicaContext {
             settings.clone(),
         );
         let storage_health = StorageHealth::default();
+        let started_with_substitute = rebuild_cause.is_some();
         let role = match rebuild_cause.or(gap_cause) {
             Some(cause) => {
                 storage_health.report_damage(StoragePart::Tables, cause);
@@ -167,6 +170,7 @@ impl ReplicaContext {
             flushed,
             applier: SharedApplier::new(applier),
             storage_health,
+            started_with_substitute,
             role: watch::Sender::new(role),
             resigned_term: AtomicU64::new(0),
             raft: OnceLock::new(),

@@ -114,7 +114,8 @@ impl Service for ArchiveCopyService {
 }
 
 /// One request a connection, answered with each `StateChunk` of a flush, each `LogEntry` between that
-/// flush and the sender's log, and then `StateSent`.
+/// flush and the sender's log, and then `StateSent`. A responder without such a flush may instead send
+/// each `LogEntry` that it has before the sender's log, and then `FragmentSent`.
 pub(crate) struct StateCopyService;
 
 impl Service for StateCopyService {
@@ -138,6 +139,8 @@ pub(crate) struct StateCopyRequest {
     pub purged_id: Option<LogId>,
     /// Whether an earlier flush will do, with the entries from there to `purged_id`.
     pub accepts_entries: bool,
+    /// Whether entries up to `purged_id` are of use without a flush.
+    pub accepts_fragment: bool,
     /// The part of the archive that the sender has.
     pub base: buttonwood_storage::PrefixSummary,
 }
@@ -245,6 +248,9 @@ pub(crate) enum Response {
         last_log_id: Option<LogId>,
     },
     LogEntry(Entry),
+    FragmentSent {
+        previous_id: Option<LogId>,
+    },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

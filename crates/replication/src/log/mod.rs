@@ -57,6 +57,8 @@ struct State {
     index: Index,
     /// Until Raft starts, the entries on the other side of a gap that recovery has found.
     alternative_index: Option<Index>,
+    /// Until Raft starts, the entries between two such gaps.
+    fragments: Vec<Index>,
     hard_state: HardState,
     history: Option<StoredHistory>,
     batch: Batch,
@@ -112,11 +114,15 @@ impl Log {
         flushed_id: Option<LogId>,
     ) -> io::Result<(Self, impl Future<Output = ()> + Send + 'static)> {
         let (file_system, path) = (host.get_file_system().clone(), directory.clone());
+        let random = host.clone();
         let recover = move || {
             recovery::rewrite_cached_segment(&*file_system, &path)?;
-            recovery::recover_log(&*file_system, &path, flushed_id)
+            let recovered = recovery::recover_log(&*file_system, &path, flushed_id)?;
+            let salt = recovered.salt.unwrap_or_else(|| random.get_random_u64());
+            recovery::save_salt(&*file_system, &path, salt);
+            io::Result::Ok((recovered, salt))
         };
-        let recovered = host.run_blocking(recover).await?;
+        let (recovered, salt) = host.run_blocking(recover).await?;
 
         // Writing continues in a new segment, so the remains of a torn write are never extended.
         let sequence = recovered.segments.last().map_or(0, |segment| segment.sequence + 1);
@@ -129,10 +135,11 @@ impl Log {
         };
         let segment = pool.plan_allocation(sequence, 0, segment::Filling::Zeros, is_empty).await?;
 
-        let salt = recovered.salt.unwrap_or_else(|| host.get_random_u64());
+        let has_gap = recovered.detached_index.is_some();
         let state = Mutex::new(State {
             index: recovered.index,
             alternative_index: recovered.detached_index,
+            fragments: if has_gap { recovered.fragments } else { Vec::new() },
             hard_state: recovered.hard_state,
             history: recovered.history,
             batch: Batch::default(),
@@ -316,10 +323,31 @@ impl Log {
         alternative_index.take().map(|connected| *index = connected).is_some()
     }
 
+    /// Returns the index below which no entry is needed. While the log has a gap, all are.
+    fn get_first_needed_index(&self) -> u64 {
+        let State { index, alternative_index, .. } = &*self.lock_state();
+        get_next_index(index.get_purged_id().filter(|_| alternative_index.is_none()))
+    }
+
+    /// Returns the consecutive entries that end with `last_id`, on whichever side of a gap they are,
+    /// and the id that precedes them. Returns `None` if that entry is missing, or any is unreadable.
+    pub async fn read_fragment(&self, last_id: LogId) -> Option<(Option<LogId>, Vec<Entry>)> {
+        let (previous_id, (locations, cached)) = {
+            let State { index, alternative_index, fragments, .. } = &*self.lock_state();
+            let mut indexes = alternative_index.iter().chain(fragments).chain([index]);
+            let index = indexes.find(|index| index.contains_entry(last_id))?;
+            (index.get_purged_id(), index.select_entries(0..last_id.index + 1, usize::MAX))
+        };
+        let mut entries =
+            self.0.host.run_blocking(move || read_locations(&locations)).await.ok()?;
+        entries.extend(cached);
+        Some((previous_id, entries))
+    }
+
     /// Before Raft starts, does what recovery would have done with the state at `flushed_id`.
     pub fn adopt_flushed_state(&self, flushed_id: Option<LogId>) {
         let mut state = self.lock_state();
-        state.alternative_index = None;
+        (state.alternative_index, state.fragments) = (None, Vec::new());
         state.index.restart_unless_containing(flushed_id);
     }
 

@@ -49,7 +49,7 @@ impl SegmentContents {
     }
 
     /// Calls `visit` with each valid record and its range, which includes the padding after it. `salt`
-    /// is that of the log's earlier segments, and then that of this one.
+    /// is the saved one or that of the log's earlier segments, and then that of this one.
     pub fn visit_records(&self, salt: &mut Option<u64>, mut visit: impl FnMut(Record, Range<u64>)) {
         let mut end = 0;
         loop {

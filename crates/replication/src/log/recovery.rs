@@ -17,15 +17,22 @@ use super::reader::SegmentContents;
 use super::record::Record;
 use super::segment::{Location, Segment, get_segment_path, parse_segment_name};
 use super::writer::SealedSegment;
+use crate::checksummed_file::{read_value, save_value};
 use crate::context::LOG_DIRECTORY;
 use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId, get_next_index};
+
+/// Of the file beside the log's directory that has a copy of the salt, without which the batches after
+/// a damaged first one cannot be found.
+const SALT_EXTENSION: &str = "salt";
 
 #[derive(Default)]
 pub(super) struct RecoveredLog {
     pub index: Index,
     /// The newest chain of entries, if a gap separates it from `index`.
     pub detached_index: Option<Index>,
+    /// The earlier chains that follow a gap.
+    pub fragments: Vec<Index>,
     pub history: Option<StoredHistory>,
     pub hard_state: HardState,
     /// The segment that holds `hard_state`.
@@ -62,13 +69,22 @@ pub(super) fn rewrite_cached_segment(
     Ok(())
 }
 
+/// A failure is left to the next start, because each batch has the salt too.
+pub(super) fn save_salt(file_system: &dyn FileSystem, directory: &Path, salt: u64) {
+    let path = directory.with_extension(SALT_EXTENSION);
+    if let Err(error) = save_value(file_system, &path, &salt) {
+        tracing::warn!(%error, path = %path.display(), "cannot save the log's salt");
+    }
+}
+
 /// Reads all segments in `directory`. `flushed_id` is the last entry in the flushed state.
 pub(super) fn recover_log(
     file_system: &dyn FileSystem,
     directory: &Path,
     flushed_id: Option<LogId>,
 ) -> io::Result<RecoveredLog> {
-    let mut log = RecoveredLog::default();
+    let salt = read_value(file_system, &directory.with_extension(SALT_EXTENSION)).ok().flatten();
+    let mut log = RecoveredLog { salt, ..RecoveredLog::default() };
     for sequence in list_sequences(file_system, directory)? {
         log.replay_segment(Arc::new(Segment::open(file_system, directory, sequence)?), flushed_id)?;
     }
@@ -115,6 +131,8 @@ impl RecoveredLog {
             self.detached_index = None;
             &mut self.index
         } else {
+            self.fragments
+                .extend(self.detached_index.take_if(|index| !index.contains(previous_id)));
             self.detached_index.get_or_insert_default()
         };
         if index.contains(previous_id) {

@@ -96,7 +96,9 @@ fn an_append_fails_after_an_old_copy_has_overwritten_the_segment_but_not_after_a
 #[tokio::test]
 async fn entries_written_through_the_ring_and_the_thread_in_turn_are_recovered() {
     let directory = tempfile::tempdir().unwrap();
-    let open_log = async || Log::open(Host::real(), directory.path().into(), None).await.unwrap();
+    let path = directory.path().join(DIRECTORY);
+    std::fs::create_dir(&path).unwrap();
+    let open_log = async || Log::open(Host::real(), path.clone(), None).await.unwrap();
     let (log, writer) = open_log().await;
     let mut writer = JoinSet::from_iter([writer]);
     log.enable_write_ring();
@@ -238,25 +240,30 @@ async fn the_batches_after_a_corrupt_one_are_recovered() {
     }
 }
 
-/// An expected failure: a known issue of the README.
 #[tokio::test]
-#[should_panic(expected = "lost the entries after corrupt batch 0")]
 async fn the_batches_after_a_corrupt_one_are_recovered_from_a_later_oldest_segment() {
-    let (sequence, mut bytes, mut previous_id) = (1, Vec::new(), None);
+    // The second start recycles the empty segment 0.
+    let open = OpenLog::open(OpenLog::open(create_disk(), None).await.disk.copy(), None).await;
+    assert!(open.disk.get_status(&get_first_segment_path()).is_err());
     let entries = Vec::from_iter((0..4).map(|index| build_entry(1, index, 300)));
     for entry in entries.clone() {
-        let trailer = record::BatchTrailer { start_offset: bytes.len() as u64, salt: 7 };
-        let record = Record::Entry { previous_id: previous_id.replace(entry.id), entry };
-        record::encode_record(sequence, &record, &mut bytes);
-        record::encode_padding(sequence, trailer, &mut bytes);
+        open.append_synced(vec![entry]).await;
     }
     for index in [1, 0] {
-        let (disk, path) = (create_disk(), segment::get_segment_path(DIRECTORY.as_ref(), sequence));
-        disk.write_file_atomically(&path, &bytes).unwrap();
+        let (disk, path) = (open.disk.copy(), segment::get_segment_path(DIRECTORY.as_ref(), 1));
         disk.corrupt_byte(&path, index as u64 * BLOCK_BYTES + 100).unwrap();
         let recovered = OpenLog::open(disk, Some(entries[index].id)).await.read_all().await;
         assert!(recovered == entries[index + 1..], "lost the entries after corrupt batch {index}");
     }
+}
+
+#[tokio::test]
+async fn a_start_restores_a_corrupt_salt_file_from_the_batches() {
+    let open = OpenLog::create_filled(3, 300).await;
+    let (disk, path) = (open.disk.copy(), Path::new("log.salt"));
+    disk.corrupt_byte(path, 0).unwrap();
+    let restarted = OpenLog::open(disk, None).await;
+    assert_eq!(restarted.disk.read_file(path).unwrap(), open.disk.read_file(path).unwrap());
 }
 
 #[tokio::test]

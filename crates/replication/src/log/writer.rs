@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout};
 use super::record::Record;
 use super::segment::{Appender, Filling, Segment, get_segment_path};
 use super::{Log, SYNC_STALL_TIME};
-use crate::types::get_next_index;
 
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
@@ -177,7 +176,7 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 bytes if bytes >= MIN_SPARSE_BATCH_BYTES => Filling::Sparse,
                 _ => Filling::Zeros,
             };
-            let first_index = get_next_index(log.get_purged_id());
+            let first_index = log.get_first_needed_index();
             let is_purged = move |segment: &SealedSegment| segment.end_index <= first_index;
             let sequence = appender.segment.sequence + 1;
             allocation.spawn(pool.plan_allocation(sequence, capacity_bytes, filling, is_purged));

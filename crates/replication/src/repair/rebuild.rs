@@ -17,19 +17,28 @@ use crate::context::ReplicaContext;
 use crate::leader_placement::hand_over_before_stop;
 use crate::messages::Refusal;
 use crate::peers::PeerError;
-use crate::types::{LogId, list_peers};
+use crate::types::{LogId, get_next_index, list_peers};
 
 /// The pause after both peers have failed doubles up to this. An attempt may copy a whole state.
 const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
 
-/// Installs a peer's state that connects to this replica's log. Raft has not started.
+/// Installs a peer's state that connects to this replica's log, unless entries of the peers connect that
+/// log to its own state first. Raft has not started.
 pub(crate) async fn rebuild_state_at_start(context: &ReplicaContext) {
     let log = &context.peers.log;
     let snapshot = context.get_flushed_snapshot();
     let find_base = move || snapshot.salvage_archive().unwrap_or_else(|| select_base(&snapshot));
     let base = context.run_blocking(find_base).await;
-    let StateCopy { imported, missing_entries, history_guard: _guard } =
-        copy_from_any_peer(context, log.get_purged_id(), base).await;
+    if let Some(copy) = copy_from_any_peer(context, log.get_purged_id(), base).await {
+        install_copy(context, copy).await;
+    }
+    context.storage_health.count_repairs(StoragePart::Tables, 1);
+    context.storage_health.clear_damage(StoragePart::Tables);
+}
+
+async fn install_copy(context: &ReplicaContext, copy: StateCopy) {
+    let StateCopy { imported, missing_entries, history_guard: _guard } = copy;
+    let log = &context.peers.log;
     if !missing_entries.is_empty() {
         let flushed_id = decode_applied_id(imported.get(APPLIED_ID_KEY));
         let result = log.prepend_entries(flushed_id, missing_entries).await;
@@ -38,8 +47,20 @@ pub(crate) async fn rebuild_state_at_start(context: &ReplicaContext) {
     let mut applier = context.applier.lock_applier().await;
     applier.install_state(context.state.lock_state().await, imported).await;
     log.adopt_flushed_state(applier.get_applied_id());
-    context.storage_health.count_repairs(StoragePart::Tables, 1);
-    context.storage_health.clear_damage(StoragePart::Tables);
+}
+
+/// Extends the log backwards by this replica's own entries from before a gap that has been filled.
+/// Returns whether it now connects to the replica's state.
+async fn connect_own_entries(context: &ReplicaContext) -> bool {
+    let (log, flushed_id) = (&context.peers.log, context.flushed.borrow().id);
+    let _guard = context.peers.history.acquire_guard();
+    while let Some(id) = log.get_purged_id().filter(|id| id.index >= get_next_index(flushed_id)) {
+        let Some((previous_id, entries)) = log.read_fragment(id).await else { return false };
+        let result = log.prepend_entries(previous_id, entries).await;
+        result.expect("the log's writer runs as long as this task");
+    }
+    log.adopt_flushed_state(flushed_id);
+    true
 }
 
 /// Rebuilds the state whenever it is found corrupt. The replica keeps replicating meanwhile.
@@ -69,16 +90,22 @@ fn select_base(snapshot: &StoreSnapshot) -> ArchivePrefix {
     snapshot.get_archive_prefix().truncate(first_corrupt_offset.unwrap_or(u64::MAX))
 }
 
+/// Returns `None` if, before Raft has started, the replica's own state has become usable instead.
 async fn copy_from_any_peer(
     context: &ReplicaContext,
     mut purged_id: Option<LogId>,
     mut base: ArchivePrefix,
-) -> StateCopy {
+) -> Option<StateCopy> {
     let mut backoff = Backoff::new(RETRY_INTERVAL, MAX_COPY_INTERVAL);
     loop {
         let mut is_entry_lost = true;
         for peer in list_peers(context.peers.own_index) {
             let error = match copy_state(context, peer, purged_id, base.clone()).await {
+                Ok(None) if !connect_own_entries(context).await => {
+                    (purged_id, is_entry_lost) = (context.peers.log.get_purged_id(), false);
+                    backoff = Backoff::new(RETRY_INTERVAL, MAX_COPY_INTERVAL);
+                    continue;
+                }
                 Ok(copy) => return copy,
                 Err(error) => error,
             };
@@ -113,7 +140,8 @@ async fn replace_running_state(context: &ReplicaContext, base: ArchivePrefix) ->
     let purged_id = peers.log.get_purged_id();
     let _pin =
         peers.log_pins.pin_entries_after(peers.own_index, purged_id.map_or(0, |id| id.index));
-    let imported = copy_from_any_peer(context, purged_id, base).await.imported;
+    let copy = copy_from_any_peer(context, purged_id, base).await;
+    let imported = copy.expect("a running replica accepts only a whole state").imported;
     let state = context.state.clone();
     let load = move || {
         let store = imported.open_store();

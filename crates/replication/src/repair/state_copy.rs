@@ -27,12 +27,13 @@ pub(super) struct StateCopy {
 }
 
 /// Imports, beside the current state, a flush of replica `peer` for a log that follows `purged_id`.
+/// Returns `None` if the peer had only entries, by which the log now starts earlier.
 pub(super) async fn copy_state(
     context: &ReplicaContext,
     peer: u8,
     purged_id: Option<LogId>,
     base: ArchivePrefix,
-) -> Result<StateCopy, PeerError> {
+) -> Result<Option<StateCopy>, PeerError> {
     let peers = &context.peers;
     let opening = peers.endpoint.open::<StateCopyService>(peers.get_node_id(peer));
     let (sender, mut receiver) = timeout(CHUNK_TIMEOUT, opening).await??;
@@ -40,7 +41,8 @@ pub(super) async fn copy_state(
     let base = context.run_blocking(move || base.summarize()).await;
     let (accepts_entries, mut missing_entries) = (context.get_raft().is_err(), Vec::new());
     let history_guard = peers.history.acquire_guard();
-    let request = StateCopyRequest { purged_id, accepts_entries, base };
+    let accepts_fragment = accepts_entries && !context.started_with_substitute;
+    let request = StateCopyRequest { purged_id, accepts_entries, accepts_fragment, base };
     sender.send(&peers.history.build_request(request)).await?;
     loop {
         match peers.accept_reply(peer, timeout(CHUNK_TIMEOUT, receiver.receive()).await??)? {
@@ -51,7 +53,15 @@ pub(super) async fn copy_state(
             Response::LogEntry(entry) if accepts_entries => missing_entries.push(entry),
             Response::StateSent => {
                 let imported = context.run_blocking(|| importer.finish()).await?;
-                return Ok(StateCopy { imported, missing_entries, history_guard });
+                return Ok(Some(StateCopy { imported, missing_entries, history_guard }));
+            }
+            Response::FragmentSent { previous_id }
+                if accepts_fragment
+                    && !missing_entries.is_empty()
+                    && are_connected(previous_id, &missing_entries, purged_id) =>
+            {
+                peers.log.prepend_entries(previous_id, missing_entries).await?;
+                return Ok(None);
             }
             _ => return Err(PeerError::UnexpectedResponse),
         }
@@ -68,11 +78,21 @@ pub(crate) async fn serve_state_copy(
     let send_chunks = async {
         let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await??;
         let (request, _guard) = peers.history.admit_request(request)?;
-        let (flushed, entries) = timeout(CHUNK_TIMEOUT, prepare_copy(&context, &request)).await??;
         let send_response = async |response| {
             let reply = peers.serve_request(&peer, async { Ok(response) }).await;
             Ok::<_, PeerError>(timeout(CHUNK_TIMEOUT, sender.send(&reply)).await??)
         };
+        let prepared = timeout(CHUNK_TIMEOUT, prepare_copy(&context, &request)).await?;
+        if prepared.is_err()
+            && let Some(last_id) = request.purged_id.filter(|_| request.accepts_fragment)
+            && let Some((previous_id, entries)) = peers.log.read_fragment(last_id).await
+        {
+            for entry in entries {
+                send_response(Response::LogEntry(entry)).await?;
+            }
+            return Ok(Response::FragmentSent { previous_id });
+        }
+        let (flushed, entries) = prepared?;
         let mut exporter =
             context.run_blocking(move || flushed.snapshot.resume_export(request.base)).await;
         while let Some((chunk, returned)) =
@@ -151,9 +171,14 @@ async fn read_flush_with_entries(
     }
     let flushed = context.flushed.borrow().clone();
     let range = get_next_index(flushed.id)..get_next_index(request.purged_id);
-    let entries = context.peers.log.read_entries(range.clone(), usize::MAX).await;
-    // Two logs that have the same entry agree on all earlier ones.
-    let is_connected = entries.iter().map(|entry| entry.id.index).eq(range)
-        && entries.last().map(|entry| entry.id) == request.purged_id;
-    is_connected.then_some((flushed, entries))
+    let entries = context.peers.log.read_entries(range, usize::MAX).await;
+    are_connected(flushed.id, &entries, request.purged_id).then_some((flushed, entries))
+}
+
+/// Returns whether `entries` lead from `previous_id` to `last_id`. Two logs that have the same entry
+/// agree on all earlier ones.
+fn are_connected(previous_id: Option<LogId>, entries: &[Entry], last_id: Option<LogId>) -> bool {
+    let indexes = get_next_index(previous_id)..get_next_index(last_id);
+    entries.iter().map(|entry| entry.id.index).eq(indexes)
+        && entries.last().map(|entry| entry.id) == last_id
 }

@@ -282,6 +282,30 @@ fn entries_after_a_gap_that_no_replica_can_fill_do_not_stop_the_group() {
 }
 
 #[test]
+fn three_replicas_with_different_corrupt_entries_fill_each_others_gaps() {
+    for gap_count in [1, 3] {
+        let settings = ReplicationSettings { lazy_follower_interval_ms: 0, ..Default::default() };
+        let mut cluster = Cluster::start_initialized(1, settings);
+        // Each is a batch of one block.
+        for _ in 0..50 {
+            cluster.commit_commands(0, 1);
+            cluster.run_for_ms(50);
+        }
+        let machines = cluster.machines.clone();
+        for (index, machine) in machines.iter().enumerate() {
+            cluster.simulation.fail_machine(*machine, Failure::PowerLoss);
+            for gap in 0..gap_count {
+                let offset = (10 + 12 * gap + 4 * index as u64) * 4096 + 100;
+                cluster.get_disk(index).corrupt_byte(FIRST_SEGMENT.as_ref(), offset).unwrap();
+            }
+        }
+        machines.iter().for_each(|machine| cluster.simulation.restart_process(*machine));
+        (0..3).for_each(|index| cluster.wait_for_repair(index, StoragePart::Tables));
+        cluster.assert_durable(0);
+    }
+}
+
+#[test]
 fn a_damaged_replica_with_the_longest_log_is_rebuilt_from_peers_that_have_applied_nothing() {
     for lacks_first_segment in [false, true] {
         let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
