@@ -7,7 +7,7 @@ use std::time::Duration;
 use buttonwood_transport::{Receiver, Sender};
 use futures::{Stream, StreamExt};
 use openraft::raft::{AppendEntriesRequest, AppendResult};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::messages::{
     AppendRequest, AppendService, MAX_APPENDS_IN_FLIGHT, PeerRequest, Reply, Response,
@@ -16,8 +16,9 @@ use crate::peers::{PeerError, Peers};
 use crate::raft_types::Types;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A response may take this long after the previous one, plus the time that its request needs at
-/// `MIN_BYTES_PER_MS`. It only detects a dead connection: heartbeats keep the leadership.
+/// A response may take this long after the previous one or the last progress of a transfer, plus the time
+/// that its request needs at `MIN_BYTES_PER_MS`. It only detects a dead connection: heartbeats keep the
+/// leadership.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BYTES_PER_MS: u64 = 100;
 
@@ -41,6 +42,15 @@ struct Session<'a, S> {
     /// When the last request was sent, if it reached the end of the log.
     caught_up_at: Option<Instant>,
     is_too_far_behind: bool,
+}
+
+impl Drop for AppendConnection {
+    fn drop(&mut self) {
+        // The next connection sends the unanswered entries again.
+        if !self.timeouts.is_empty() {
+            self.sender.abort_channel();
+        }
+    }
 }
 
 impl AppendConnection {
@@ -87,10 +97,6 @@ impl AppendConnection {
         })
     }
 
-    fn get_response_deadline(&self) -> Option<Instant> {
-        self.timeouts.front().map(|timeout| self.waiting_since + *timeout)
-    }
-
     async fn send_request(&mut self, request: AppendRequest) -> Result<(), PeerError> {
         self.peers.record_commit(request.committed_id);
         if self.timeouts.is_empty() {
@@ -100,14 +106,18 @@ impl AppendConnection {
         self.timeouts.push_back(RESPONSE_TIMEOUT + Duration::from_millis(transfer_time_ms));
         let request = self.peers.history.build_request(request);
         // The send may wait for all earlier requests to be transmitted.
-        Ok(timeout(self.timeouts.iter().sum(), self.sender.send(&request)).await??)
+        let (timeout, send) = (self.timeouts.iter().sum(), self.sender.send(&request));
+        Ok(self.sender.get_progress().run_with_idle_timeout(timeout, send).await??)
     }
 
     /// Cancelling the call loses no response.
     async fn receive_reply(&mut self) -> Result<AppendResult<Types>, PeerError> {
-        let reply = match self.get_response_deadline() {
-            Some(deadline) => timeout_at(deadline, self.receiver.receive()).await??,
-            None => self.receiver.receive().await?,
+        let (progress, reply) = (self.sender.get_progress(), self.receiver.receive());
+        let reply = match self.timeouts.front() {
+            Some(timeout) => {
+                progress.run_with_idle_timeout_from(self.waiting_since, *timeout, reply).await??
+            }
+            None => reply.await?,
         };
         self.waiting_since = Instant::now();
         match (self.timeouts.pop_front(), self.peers.accept_reply(self.target, reply)?) {

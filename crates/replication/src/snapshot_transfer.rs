@@ -19,7 +19,7 @@ use crate::peers::{PeerError, Peers, get_peer_index};
 use crate::request_checks::check_vote;
 use crate::types::Vote;
 
-/// The longest wait for a connection or for one chunk.
+/// The longest wait for a connection, or for one chunk while no transfer makes progress.
 pub(crate) const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest wait for the follower to sync, compact and load the whole state.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -53,15 +53,17 @@ pub(crate) async fn send_snapshot(
         return Err(PeerError::UnexpectedResponse);
     };
     tracing::info!(follower = target, base_bytes = base.length, "sending a snapshot");
+    let progress = sender.get_progress();
     let mut exporter = host.run_blocking(move || snapshot.resume_export(base)).await;
     while let Some((chunk, returned)) = export_chunk(peers, exporter, SNAPSHOT_CHUNK_BYTES).await? {
         exporter = returned;
         let request = peers.history.build_request(SnapshotRequest::Chunk(chunk));
-        timeout(CHUNK_TIMEOUT, sender.send(&request)).await??;
+        progress.run_with_idle_timeout(CHUNK_TIMEOUT, sender.send(&request)).await??;
     }
     let request = peers.history.build_request(SnapshotRequest::Install { vote });
-    timeout(CHUNK_TIMEOUT, sender.send(&request)).await??;
-    match peers.accept_reply(target, timeout(INSTALL_TIMEOUT, receiver.receive()).await??)? {
+    progress.run_with_idle_timeout(CHUNK_TIMEOUT, sender.send(&request)).await??;
+    let reply = progress.run_with_idle_timeout(INSTALL_TIMEOUT, receiver.receive()).await??;
+    match peers.accept_reply(target, reply)? {
         Response::SnapshotInstalled { vote } => Ok(vote),
         _ => Err(PeerError::UnexpectedResponse),
     }
@@ -95,7 +97,8 @@ pub(crate) async fn receive_snapshot(
         Refusal::from_error(error)
     };
     let (vote, _guard) = loop {
-        let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await;
+        let request =
+            sender.get_progress().run_with_idle_timeout(CHUNK_TIMEOUT, receiver.receive()).await;
         let request = request.map_err(Refusal::from_error)?.map_err(Refusal::from_error)?;
         let (request, guard) = context.peers.history.admit_request(request)?;
         let chunk = match request {

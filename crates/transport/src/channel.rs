@@ -15,7 +15,7 @@ use tokio_util::sync::PollSemaphore;
 use crate::connection::{Connection, ConnectionSettings, FrameHandler, compute_message_cost};
 use crate::frame::{Frame, FrameKind, encode_control_frame, encode_frame};
 use crate::send_queue::SendQueue;
-use crate::{Endpoint, Message, Service, TransportError};
+use crate::{Endpoint, Message, Service, TransferProgress, TransportError};
 
 /// Reading stops while this many bytes of messages wait for [`Receiver::receive`].
 const RECEIVE_QUEUE_BYTES: usize = 512 << 10;
@@ -126,6 +126,15 @@ impl<T: Message> Sender<T> {
     /// Waits for capacity and queues `message`. If the future is dropped, nothing was queued.
     pub async fn send(&self, message: &T) -> Result<(), TransportError> {
         self.get_queue().push(self.encode_message(message)?).await
+    }
+
+    pub fn get_progress(&self) -> &TransferProgress {
+        &self.get_queue().progress
+    }
+
+    /// Closes the channel at once, and discards the queued messages.
+    pub fn abort_channel(&self) {
+        self.get_queue().close(TransportError::closed_locally(self.get_queue().peer));
     }
 
     pub fn is_closed(&self) -> bool {

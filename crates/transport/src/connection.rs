@@ -14,6 +14,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::frame::{Frame, FrameBuffer, FrameKind, encode_control_frame};
 use crate::liveness::{Action, Liveness, Observation};
+use crate::progress::ProgressReporter;
 use crate::send_queue::SendQueue;
 use crate::tls::TlsStream;
 use crate::{Refusal, TransportError};
@@ -91,6 +92,7 @@ impl Connection {
             is_shut_down: false,
             liveness: Liveness::new(settings.ping_interval, settings.ping_timeout, Instant::now()),
             liveness_timer: None,
+            progress_reporter: ProgressReporter::default(),
             linger_timer: None,
         };
         let error = poll_fn(|context| match driver.advance(context) {
@@ -115,6 +117,7 @@ struct Driver<H> {
     is_shut_down: bool,
     liveness: Liveness,
     liveness_timer: Option<Pin<Box<Sleep>>>,
+    progress_reporter: ProgressReporter,
     linger_timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -130,9 +133,14 @@ impl<H: FrameHandler> Driver<H> {
         if self.liveness.is_suspected != was_suspected {
             self.handler.set_suspected(!was_suspected);
         }
+        if self.progress_reporter.observe_read(observation, now) {
+            self.connection.queue.progress.record_report();
+            self.control_frame = Some(FrameKind::Progress);
+        }
         match action {
             Some(Action::Ping) => self.control_frame = Some(FrameKind::Ping),
             Some(Action::Pong) => _ = self.control_frame.get_or_insert(FrameKind::Pong),
+            Some(Action::Close) if self.connection.queue.progress.is_active() => {}
             Some(Action::Close) => {
                 let timeout = self.liveness.ping_timeout;
                 return Err(TransportError::Unresponsive { node, timeout });
@@ -198,6 +206,7 @@ impl<H: FrameHandler> Driver<H> {
             match frame.kind {
                 FrameKind::Ping => _ = self.control_frame.get_or_insert(FrameKind::Pong),
                 FrameKind::Pong => {}
+                FrameKind::Progress => self.connection.queue.progress.record_report(),
                 _ if self.connection.is_revoked() => {
                     let refusal = Refusal::InvalidSignature { node };
                     return Poll::Ready(Err(TransportError::Unauthenticated { node, refusal }));

@@ -31,6 +31,8 @@ pub(crate) enum FrameKind {
     SeriesRequest,
     /// A response after which the server answers the next request, under the next call id.
     SeriesResponse,
+    /// Reports that more of a slow transfer has arrived. It also counts as a pong.
+    Progress,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

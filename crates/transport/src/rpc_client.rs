@@ -147,6 +147,31 @@ impl<S: Service> RpcClient<S> {
         result.unwrap_or(Err(TransportError::Timeout { node: self.0.node, timeout }))
     }
 
+    /// [`Self::call`] for a large message to or from a trusted node: a slow transfer on the connection
+    /// restarts `timeout` whenever it makes progress.
+    pub async fn call_with_idle_timeout(
+        &self,
+        request: &S::Request,
+        timeout: Duration,
+    ) -> Result<S::Response, TransportError> {
+        let session = self.get_session();
+        let call = session.send_request(request);
+        let result = session.queue.progress.run_with_idle_timeout(timeout, call).await;
+        result.unwrap_or(Err(TransportError::Timeout { node: self.0.node, timeout }))
+    }
+
+    /// Returns whether a message on the connection has recently been slow to arrive.
+    pub fn has_slow_transfer(&self) -> bool {
+        self.0.session.lock().as_ref().is_some_and(|session| session.queue.progress.is_active())
+    }
+
+    /// Stops sending the requests of dropped calls over a slow link, unless another call waits.
+    pub fn cancel_slow_transfer(&self) {
+        if self.has_slow_transfer() {
+            self.close_unused_connection();
+        }
+    }
+
     /// Waits until there is a connection. If the future is dropped, the attempt continues.
     pub async fn connect(&self) -> Result<(), TransportError> {
         self.get_session().wait_until_established().await
@@ -156,18 +181,7 @@ impl<S: Service> RpcClient<S> {
         &self,
         request: &S::Request,
     ) -> Result<S::Response, TransportError> {
-        let session = self.get_session();
-        // Queueing earlier would send the requests of calls that have timed out meanwhile.
-        session.wait_until_established().await?;
-        let (id, response, kind) = session.calls.lock().start_call(request);
-        let _call = CallGuard { session: &session, id };
-        if let Some(kind) = kind {
-            session.queue.push(encode_frame(kind, id, request, S::MAX_REQUEST_BYTES)?).await?;
-        }
-        match response.await {
-            Ok(result) => result,
-            Err(_) => Err(session.queue.wait_until_closed().await),
-        }
+        self.get_session().send_request(request).await
     }
 
     /// Tells whether the answer to a ping on the current connection is overdue.
@@ -232,6 +246,20 @@ impl<S: Service> RpcClient<S> {
 }
 
 impl<S: Service> Session<S> {
+    async fn send_request(&self, request: &S::Request) -> Result<S::Response, TransportError> {
+        // Queueing earlier would send the requests of calls that have timed out meanwhile.
+        self.wait_until_established().await?;
+        let (id, response, kind) = self.calls.lock().start_call(request);
+        let _call = CallGuard { session: self, id };
+        if let Some(kind) = kind {
+            self.queue.push(encode_frame(kind, id, request, S::MAX_REQUEST_BYTES)?).await?;
+        }
+        match response.await {
+            Ok(result) => result,
+            Err(_) => Err(self.queue.wait_until_closed().await),
+        }
+    }
+
     async fn wait_until_established(&self) -> Result<(), TransportError> {
         tokio::select! {
             biased;

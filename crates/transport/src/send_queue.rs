@@ -6,10 +6,11 @@ use buttonwood_protocol::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::TransportError;
+use crate::{TransferProgress, TransportError};
 
 pub(crate) struct SendQueue {
     pub peer: NodeId,
+    pub progress: TransferProgress,
     /// A frame of any size is accepted while fewer bytes than this are unsent.
     limit_bytes: usize,
     state: Mutex<State>,
@@ -55,7 +56,8 @@ impl State {
 
 impl SendQueue {
     pub fn new(peer: NodeId, limit_bytes: usize) -> Self {
-        Self { peer, limit_bytes, state: Mutex::default(), changed: Notify::new() }
+        let (progress, state, changed) = Default::default();
+        Self { peer, progress, limit_bytes, state, changed }
     }
 
     /// Moves `frame` into the queue. On an error, `frame` is unchanged.

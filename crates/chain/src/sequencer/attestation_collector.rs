@@ -17,13 +17,15 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Chain;
 use crate::state::Epoch;
 use crate::state::tables::decode_value;
 
-/// The transport notices a dead checker sooner. This covers the largest witness on a busy one.
+/// The transport notices a dead checker sooner. This covers the largest witness on a busy one, once
+/// it has arrived.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A further checker is asked after this, plus twice the duration of the last check, plus a time for
 /// each byte of the witness. So a slow checker is replaced, but a pool in which all are slow gets few
@@ -31,6 +33,9 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
 const HEDGE_DELAY_PER_BYTE: Duration = Duration::from_micros(1);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// After a hedge has lost against a witness in transit, both probably shared one slow link. No witness in
+/// transit is then hedged for this long.
+const TRANSIT_HEDGE_PAUSE: Duration = Duration::from_secs(60);
 /// Spaces connection attempts. It is short, because a lost zone silences many checkers at once.
 const STAGGER_INTERVAL: Duration = Duration::from_millis(40);
 /// How often a collector that has moved away from its first checker tries to return.
@@ -65,6 +70,8 @@ pub struct AttestationCollector<'a> {
     preferred_index: AtomicUsize,
     last_check_duration: Mutex<Duration>,
     return_time: Mutex<Instant>,
+    /// From when a witness in transit may be hedged. The one epoch that does so holds the lock.
+    transit_hedge_time: AsyncMutex<Instant>,
 }
 
 impl<'a> AttestationCollector<'a> {
@@ -76,6 +83,7 @@ impl<'a> AttestationCollector<'a> {
             preferred_index: AtomicUsize::new(0),
             last_check_duration: Mutex::default(),
             return_time: Mutex::new(Instant::now() + RETURN_INTERVAL),
+            transit_hedge_time: AsyncMutex::new(Instant::now()),
         }
     }
 
@@ -190,6 +198,31 @@ impl<'a> AttestationCollector<'a> {
         delay.min(MAX_HEDGE_DELAY)
     }
 
+    /// Waits for `delay`, and while `is_in_transit` also for the lock, which it then returns. A duplicate
+    /// passes a slow link to one checker, but adds to a slow link to all.
+    async fn wait_for_hedge(
+        &self,
+        delay: Duration,
+        is_in_transit: impl Fn() -> bool,
+    ) -> Option<MutexGuard<'_, Instant>> {
+        sleep(delay).await;
+        let wait_for_arrival = async {
+            while is_in_transit() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let acquire_lock = async {
+            let time = self.transit_hedge_time.lock().await;
+            sleep_until(*time).await;
+            time
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_arrival => None,
+            time = acquire_lock => Some(time),
+        }
+    }
+
     /// Asks each checker at most once, until there are `threshold` attestations. A slow call stays
     /// pending beside the one that hedges it. Returns the cause of the last failure.
     async fn ask_checkers(
@@ -203,7 +236,7 @@ impl<'a> AttestationCollector<'a> {
         let mut failure = String::new();
         let get_checker = |index: usize| &self.checkers[index % self.checkers.len()];
         let (mut calls, mut pending_indexes) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut hedge_count = 0;
+        let (mut hedge_count, mut transit_hedge) = (0, None::<(usize, MutexGuard<Instant>)>);
         while attestations.len() < threshold && !(calls.is_empty() && indexes.is_empty()) {
             let needs_call = attestations.len() + calls.len() < threshold + hedge_count;
             let connect = async {
@@ -212,6 +245,10 @@ impl<'a> AttestationCollector<'a> {
                 race_staggered(attempts.collect(), interval).await
             };
             let hedge_delay = self.compute_hedge_delay(request, hedge_count);
+            let last_index = pending_indexes.last().copied();
+            let is_in_transit =
+                || last_index.is_some_and(|index| get_checker(index).has_slow_transfer());
+            let hedge = self.wait_for_hedge(hedge_delay, is_in_transit);
             tokio::select! {
                 biased;
                 Some((index, result)) = calls.next() => {
@@ -221,6 +258,11 @@ impl<'a> AttestationCollector<'a> {
                             let Attestation { checker, .. } = attestation;
                             attestations.retain(|held| held.checker != checker);
                             attestations.push(attestation);
+                            if let Some((slow_index, time)) = &mut transit_hedge
+                                && index == *slow_index
+                            {
+                                **time = Instant::now() + TRANSIT_HEDGE_PAUSE;
+                            }
                         }
                         Err(Failure::Refused(refusal)) => return Err(refusal),
                         Err(Failure::Retriable(cause)) => {
@@ -241,13 +283,16 @@ impl<'a> AttestationCollector<'a> {
                     }
                     Err(error) => (failure, indexes.start) = (error.to_string(), indexes.end),
                 },
-                () = sleep(hedge_delay), if !needs_call && !indexes.is_empty() => {
+                lock = hedge, if !needs_call && !indexes.is_empty() => {
                     hedge_count += 1;
-                    let slow_index = pending_indexes.last().expect("a call is pending");
+                    let slow_index = last_index.expect("a call is pending");
+                    transit_hedge = transit_hedge.or(lock.map(|time| (slow_index, time)));
                     self.preferred_index.fetch_max(slow_index + 1, Ordering::Relaxed);
                 }
             }
         }
+        drop(calls);
+        pending_indexes.into_iter().for_each(|index| get_checker(index).cancel_slow_transfer());
         Ok(failure)
     }
 
@@ -257,7 +302,7 @@ impl<'a> AttestationCollector<'a> {
         request: &CheckWitness,
     ) -> Result<Attestation, Failure> {
         let started_at = Instant::now();
-        let cause = match checker.call(request, CHECK_TIMEOUT).await {
+        let cause = match checker.call_with_idle_timeout(request, CHECK_TIMEOUT).await {
             Ok(Ok(attestation)) => {
                 *self.last_check_duration.lock() = started_at.elapsed();
                 return Ok(attestation);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::NodeId;
-use buttonwood_storage::{ColdError, ColdSegment, MAX_SEGMENT_BYTES};
+use buttonwood_storage::{ColdError, ColdSegment, ColdTier, MAX_SEGMENT_BYTES};
 use buttonwood_transport::{RpcClient, Service, serve_rpc};
 use tokio::time::{sleep, timeout};
 
@@ -14,7 +14,8 @@ use crate::messages::ControlService;
 use crate::types::list_peers;
 
 /// Longer than the follower's wait for its archive and its download together.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(40);
+const VERIFICATION_TIMEOUT: Duration =
+    ColdTier::MAX_SEGMENT_TIMEOUT.saturating_add(Duration::from_secs(10));
 /// A follower applies in batches.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(3);
 const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(100);

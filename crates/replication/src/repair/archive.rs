@@ -90,7 +90,8 @@ async fn copy_blocks(
     repairer: ArchiveRepairer,
     offset: u64,
 ) -> Result<(), PeerError> {
-    let reply = client.call(&context.peers.history.build_request(offset), COPY_TIMEOUT).await?;
+    let request = context.peers.history.build_request(offset);
+    let reply = client.call_with_idle_timeout(&request, COPY_TIMEOUT).await?;
     let Response::ArchiveBlocks(copies) = context.peers.accept_reply(*peer, reply)? else {
         return Err(PeerError::UnexpectedResponse);
     };

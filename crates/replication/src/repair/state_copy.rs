@@ -45,7 +45,8 @@ pub(super) async fn copy_state(
     let request = StateCopyRequest { purged_id, accepts_entries, accepts_fragment, base };
     sender.send(&peers.history.build_request(request)).await?;
     loop {
-        match peers.accept_reply(peer, timeout(CHUNK_TIMEOUT, receiver.receive()).await??)? {
+        let reply = sender.get_progress().run_with_idle_timeout(CHUNK_TIMEOUT, receiver.receive());
+        match peers.accept_reply(peer, reply.await??)? {
             Response::StateChunk(chunk) => {
                 let write = move || importer.write_chunk(&chunk).map(|()| importer);
                 importer = context.run_blocking(write).await?;
@@ -74,13 +75,15 @@ pub(crate) async fn serve_state_copy(
     sender: Sender<Reply>,
     mut receiver: Receiver<PeerRequest<StateCopyRequest>>,
 ) {
-    let peers = &context.peers;
+    let (peers, progress) = (&context.peers, sender.get_progress());
     let send_chunks = async {
         let request = timeout(CHUNK_TIMEOUT, receiver.receive()).await??;
         let (request, _guard) = peers.history.admit_request(request)?;
         let send_response = async |response| {
             let reply = peers.serve_request(&peer, async { Ok(response) }).await;
-            Ok::<_, PeerError>(timeout(CHUNK_TIMEOUT, sender.send(&reply)).await??)
+            Ok::<_, PeerError>(
+                progress.run_with_idle_timeout(CHUNK_TIMEOUT, sender.send(&reply)).await??,
+            )
         };
         let prepared = timeout(CHUNK_TIMEOUT, prepare_copy(&context, &request)).await?;
         if prepared.is_err()
@@ -113,8 +116,8 @@ pub(crate) async fn serve_state_copy(
     let reply =
         peers.serve_request(&peer, async { send_chunks.await.map_err(convert_error) }).await;
     // The peer asks again if the connection has closed. It closes it after the last reply.
-    if let Ok(Ok(())) = timeout(CHUNK_TIMEOUT, sender.send(&reply)).await {
-        _ = timeout(CHUNK_TIMEOUT, receiver.receive()).await;
+    if let Ok(Ok(())) = progress.run_with_idle_timeout(CHUNK_TIMEOUT, sender.send(&reply)).await {
+        _ = progress.run_with_idle_timeout(CHUNK_TIMEOUT, receiver.receive()).await;
     }
 }
 

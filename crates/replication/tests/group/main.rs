@@ -12,4 +12,5 @@ mod random_faults;
 mod repairs;
 mod restart_gate;
 mod slow_disks;
+mod slow_links;
 mod storage_faults;

@@ -391,3 +391,12 @@ fn a_small_lost_object_among_large_ones_is_reported_without_a_read() {
         cluster.get_cold_status(0).damaged_object_count == 1
     });
 }
+
+#[test]
+fn history_moves_to_a_store_that_takes_longer_than_the_first_timeout() {
+    let (mut cluster, store) = start_cluster(1);
+    store.set_fault(Some(Slow(Duration::from_secs(50))));
+    cluster.commit_commands(0, 10);
+    cluster.run_for_ms(600_000);
+    assert!(cluster.get_cold_status(0).totals.segment_count > 0);
+}

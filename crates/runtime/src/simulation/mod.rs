@@ -311,6 +311,16 @@ impl Simulation {
         self.network.lock().delay_connections(source, destination, duration.as_millis() as u64);
     }
 
+    /// Limits the rate at which each connection delivers to `machine`. `bytes_per_ms` is at least 1.
+    pub fn limit_receive_rate(&mut self, machine: MachineId, bytes_per_ms: u64) {
+        self.network.lock().receive_rates.insert(machine, bytes_per_ms);
+    }
+
+    /// Returns how much has been delivered at a limited rate.
+    pub fn count_limited_bytes(&self) -> u64 {
+        self.network.lock().limited_bytes
+    }
+
     pub fn reset_connections(&mut self, machine: MachineId) {
         self.network.lock().reset_connections(machine);
     }

@@ -13,6 +13,8 @@ use super::{MachineId, Random};
 
 /// A writer waits while this many of its bytes are in flight or unread.
 const WINDOW_BYTES: usize = 256 << 10;
+/// A connection with a limited rate delivers this much at a time.
+const PACKET_BYTES: usize = 4 << 10;
 
 /// A connection's sockets are `2n` (the client) and `2n + 1` (the server).
 pub(super) type SocketId = u64;
@@ -73,6 +75,10 @@ pub(super) struct Network {
     pub delay_ms: RangeInclusive<u64>,
     pub blocked_links: BTreeSet<(MachineId, MachineId)>,
     pub powered_off_machines: BTreeSet<MachineId>,
+    /// The bytes per millisecond that each connection to a machine delivers, if that is limited.
+    pub receive_rates: BTreeMap<MachineId, u64>,
+    /// All that those connections have delivered.
+    pub limited_bytes: u64,
     pub trace_hash: u64,
     /// The machine that last listened on each address.
     address_owners: BTreeMap<String, MachineId>,
@@ -91,6 +97,8 @@ impl Network {
             delay_ms,
             blocked_links: BTreeSet::new(),
             powered_off_machines: BTreeSet::new(),
+            receive_rates: BTreeMap::new(),
+            limited_bytes: 0,
             trace_hash: 0,
             address_owners: BTreeMap::new(),
             listeners: BTreeMap::new(),
@@ -278,7 +286,17 @@ impl Network {
         let is_deliverable = state.in_flight.front()?.0.max(state.held_until_ms) <= self.now_ms
             && !self.blocked_links.contains(&(state.machine, destination))
             && !self.powered_off_machines.contains(&destination);
-        is_deliverable.then(|| state.in_flight.pop_front()).flatten().map(|(_, segment)| segment)
+        let (time_ms, mut segment) = state.in_flight.pop_front_if(|_| is_deliverable)?;
+        if let (Segment::Data(bytes), Some(rate)) =
+            (&mut segment, self.receive_rates.get(&destination))
+        {
+            if bytes.len() > PACKET_BYTES {
+                state.in_flight.push_front((time_ms, Segment::Data(bytes.split_off(PACKET_BYTES))));
+            }
+            state.held_until_ms = self.now_ms + bytes.len() as u64 / rate;
+            self.limited_bytes += bytes.len() as u64;
+        }
+        Some(segment)
     }
 
     fn deliver_segment(&mut self, receiver: SocketId, segment: Segment) {

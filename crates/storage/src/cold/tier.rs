@@ -9,7 +9,7 @@ use buttonwood_runtime::{Host, ObjectStore};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cache::PageCache;
 use super::health::ColdHealth;
@@ -20,7 +20,9 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a read has failed, callers wait only this long. Their downloads go on, and the first that
 /// succeeds ends that.
 const OUTAGE_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
-const SEGMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The store reports no progress, so a whole object gets 1.5 times as long as the last one took, even if
+/// that timed out, but at least this.
+const MIN_SEGMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_PAGES_PER_REQUEST: usize = 8;
 const MAX_CONCURRENT_READS: usize = 64;
 /// The cache is emptied one to two times this long after its last use.
@@ -56,18 +58,36 @@ impl ColdError {
     }
 }
 
+/// The timeout of the next transfer of a whole object in one direction.
+#[derive(Default)]
+struct SegmentTimeout(Mutex<Duration>);
+
+impl SegmentTimeout {
+    async fn run_transfer<F: Future>(&self, transfer: impl FnOnce(Duration) -> F) -> F::Output {
+        let (start_time, timeout) = (Instant::now(), MIN_SEGMENT_TIMEOUT.max(*self.0.lock()));
+        let result = transfer(timeout).await;
+        *self.0.lock() = ColdTier::MAX_SEGMENT_TIMEOUT.min(start_time.elapsed() * 3 / 2);
+        result
+    }
+}
+
 pub struct ColdTier {
     pub(super) host: Host,
     pub(super) health: Mutex<ColdHealth>,
     cache: Mutex<PageCache>,
     read_permits: Semaphore,
+    upload_timeout: SegmentTimeout,
+    download_timeout: SegmentTimeout,
 }
 
 impl ColdTier {
+    pub const MAX_SEGMENT_TIMEOUT: Duration = Duration::from_secs(300);
+
     /// Uses the object store of `host`, which may have none.
     pub fn new(host: Host) -> Arc<Self> {
-        let (health, cache) = Default::default();
-        Arc::new(Self { host, health, cache, read_permits: Semaphore::new(MAX_CONCURRENT_READS) })
+        let (health, cache, upload_timeout, download_timeout) = Default::default();
+        let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
+        Arc::new(Self { host, health, cache, read_permits, upload_timeout, download_timeout })
     }
 
     pub fn get_status(&self) -> ColdStatus {
@@ -122,12 +142,13 @@ impl ColdTier {
             // For a write, `NotFound` is about the bucket.
             store.create_object(&name, bytes).await.map_err(io::Error::other)
         };
-        self.run_request(segment, SEGMENT_TIMEOUT, create).await
+        self.upload_timeout.run_transfer(|timeout| self.run_request(segment, timeout, create)).await
     }
 
     /// Returns the whole object, verified.
     pub async fn download_segment(&self, segment: &ColdSegment) -> Result<Bytes, ColdError> {
-        let bytes = self.read_range(segment, 0..segment.get_length(), SEGMENT_TIMEOUT).await?;
+        let read = |timeout| self.read_range(segment, 0..segment.get_length(), timeout);
+        let bytes = self.download_timeout.run_transfer(read).await?;
         let (cost, segment) = (HASH_COST_PER_BYTE * bytes.len() as u32, segment.clone());
         let verify = move || match segment.has_contents(&bytes) {
             true => Ok(bytes),
