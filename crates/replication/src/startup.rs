@@ -23,7 +23,7 @@ use crate::offload::offload_history;
 use crate::peers::{PeerError, Peers};
 use crate::purge::purge_after_flushes;
 use crate::raft_types::{Raft, Runtime};
-use crate::repair::{rebuild_damaged_state, rebuild_state_at_start, scan_storage};
+use crate::repair::{rebuild_damaged_state, rebuild_state_at_start, scan_storage, write_parity};
 use crate::role::publish_roles;
 use crate::saved_record::save_record;
 use crate::types::Vote;
@@ -54,6 +54,10 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     let mut tasks = JoinSet::new();
     tasks.spawn(scan_storage(context.clone()));
     tasks.spawn(rebuild_damaged_state(context.clone()));
+    // Other file systems keep the tables in one mutable file.
+    if context.directory.get_host().get_file_system().is_native() {
+        tasks.spawn(write_parity(context.clone()));
+    }
     if context.peers.endpoint.get_host().get_object_store().is_some() {
         tasks.spawn(offload_history(context.clone()));
     }

@@ -16,6 +16,7 @@ use crate::damage::DamageTracker;
 use crate::data_directory::{create_directory_durably, restore_file};
 use crate::error::{IoContext, Result, StorageError};
 use crate::id_index::{MANIFEST_KEY, RunFiles};
+use crate::parity::remove_obsolete_parity;
 use crate::tables::{Batch, TableView, Tables, build_empty_view, open_tables};
 use crate::{ArchivePrefix, ColdTier, DataDirectory, StoreSettings, StoreSnapshot};
 
@@ -51,7 +52,7 @@ pub(crate) struct Generation {
     /// `None` until the first batch, because creating the tables costs seven fsyncs.
     tables: Mutex<Option<Box<dyn Tables>>>,
     number: u64,
-    path: PathBuf,
+    pub path: PathBuf,
     pub parent: Arc<StateDirectory>,
 }
 
@@ -81,6 +82,13 @@ impl StateDirectory {
         // This syncs the state directory, so `current` is durable before any generation is removed.
         let generation = self.open_generation(current_number, requires_flush)?;
         self.remove_unused_generations()?;
+        // A new file may get the name of one that an earlier process has deleted.
+        let (file_system, path) = (&**self.get_file_system(), &generation.path);
+        let mut files = generation.get_view().list_files();
+        files.extend(generation.id_files.lock().runs.iterate_files());
+        if remove_obsolete_parity(file_system, path, &files).with_path("clean", path)? {
+            file_system.sync_directory(path).with_path("sync", path)?;
+        }
         Ok(generation)
     }
 
@@ -139,6 +147,14 @@ impl StateDirectory {
             let path = self.path.join(format_generation_name(number));
             self.get_file_system().remove_if_present(&path).with_path("remove", &path)
         })
+    }
+
+    /// Returns the current generation's directory, and whether that generation is open.
+    pub fn locate_current_generation(&self) -> Option<(PathBuf, bool)> {
+        let catalog = self.catalog.lock();
+        let number = catalog.current_number?;
+        let is_open = catalog.generations.get(&number)?.strong_count() > 0;
+        Some((self.path.join(format_generation_name(number)), is_open))
     }
 
     /// Returns the archive of the current generation, if that generation could not be opened.

@@ -27,6 +27,7 @@ mod id_index;
 mod overlay;
 mod packed_rows;
 mod packed_table;
+mod parity;
 mod posting_index;
 mod record;
 mod snapshot;
@@ -50,6 +51,7 @@ pub use id_index::{IdMatch, IdRuns, LOCATION_INDEX_BITS, SenderQuery, UnflushedI
 pub use overlay::TableWriter;
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use packed_table::{PackedTable, PackedValue};
+pub use parity::{ParityRepair, ParityWriter};
 pub use posting_index::{PostingIndex, PostingMatches, PostingQuery, PostingStorage};
 pub use record::{MAX_RECORD_BYTES, RecordLocation};
 pub use snapshot::{

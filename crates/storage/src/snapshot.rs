@@ -16,7 +16,7 @@ use crate::archive::ArchiveStart;
 use crate::error::Result;
 use crate::generation::Generation;
 use crate::id_index::RunSet;
-use crate::tables::TableView;
+use crate::tables::{TableFile, TableView};
 use crate::{ArchivePrefix, ArchiveRepairer, Damage, Value};
 
 /// An export is at most one `ReusePrefix` or `SkipPrefix`,
@@ -63,6 +63,11 @@ impl StoreSnapshot {
     /// [`Self::get`] for a caller that reports a storage failure.
     pub fn try_get(&self, key: &[u8]) -> Result<Option<Value>> {
         self.generation.get_tracker().observe_result(self.tables.get(key))
+    }
+
+    /// Lists the tables, and the runs of the transfer id index.
+    pub(crate) fn list_files(&self) -> Vec<TableFile> {
+        self.tables.list_files().into_iter().chain(self.id_runs.iterate_files()).collect()
     }
 
     /// Returns the current size of the store's tables and archive. Blocks.

@@ -31,8 +31,7 @@ impl TableScan {
     }
 
     fn verify_files(&mut self, snapshot: &StoreSnapshot, max_bytes: usize) -> Result<usize> {
-        let mut tables = snapshot.tables.list_files();
-        tables.extend(snapshot.id_runs.iterate_files());
+        let mut tables = snapshot.list_files();
         tables.retain(|table| self.end_id.is_none_or(|end_id| table.id < end_id));
         tables.sort_unstable_by_key(|table| table.id);
         let mut read_bytes = 0;

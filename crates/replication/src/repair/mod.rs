@@ -6,6 +6,7 @@
 mod archive;
 mod health;
 mod log;
+mod parity;
 mod rebuild;
 mod scan;
 mod state_copy;
@@ -17,6 +18,7 @@ use buttonwood_storage::{Damage, StoreSnapshot};
 pub(crate) use self::archive::{repair_archive, serve_archive_copies};
 pub(crate) use self::health::StorageHealth;
 pub use self::health::StoragePart;
+pub(crate) use self::parity::write_parity;
 pub(crate) use self::rebuild::{rebuild_damaged_state, rebuild_state_at_start};
 pub(crate) use self::scan::scan_storage;
 pub(crate) use self::state_copy::serve_state_copy;

@@ -7,8 +7,9 @@ use std::time::Duration;
 use buttonwood_runtime::Backoff;
 use buttonwood_storage::{ArchivePrefix, StorageError, StoreSnapshot};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::parity::restore_from_parity;
 use super::state_copy::{StateCopy, copy_state};
 use super::{RETRY_INTERVAL, StoragePart, wait_for_damage};
 use crate::Role;
@@ -21,6 +22,8 @@ use crate::types::{LogId, get_next_index, list_peers};
 
 /// The pause after both peers have failed doubles up to this. An attempt may copy a whole state.
 const MAX_COPY_INTERVAL: Duration = Duration::from_secs(16);
+/// The pause between two attempts to restore the own state, each of which reads all of it.
+const PARITY_INTERVAL: Duration = Duration::from_secs(600);
 
 /// Installs a peer's state that connects to this replica's log, unless entries of the peers connect that
 /// log to its own state first. Raft has not started.
@@ -97,8 +100,9 @@ async fn copy_from_any_peer(
     mut base: ArchivePrefix,
 ) -> Option<StateCopy> {
     let mut backoff = Backoff::new(RETRY_INTERVAL, MAX_COPY_INTERVAL);
+    let mut parity_time = Instant::now();
     loop {
-        let mut is_entry_lost = true;
+        let (mut is_entry_lost, mut has_peer_failed) = (true, false);
         for peer in list_peers(context.peers.own_index) {
             let error = match copy_state(context, peer, purged_id, base.clone()).await {
                 Ok(None) if !connect_own_entries(context).await => {
@@ -111,6 +115,7 @@ async fn copy_from_any_peer(
             };
             tracing::warn!(peer, %error, "cannot copy a peer's state");
             is_entry_lost &= matches!(error, PeerError::Refused(Refusal::LacksEntry));
+            has_peer_failed |= matches!(error, PeerError::Refused(Refusal::Failed(_)));
             match error {
                 PeerError::Storage(StorageError::Io { cause, .. })
                     if cause.kind() == io::ErrorKind::StorageFull => {}
@@ -121,6 +126,11 @@ async fn copy_from_any_peer(
             let snapshot = context.get_flushed_snapshot();
             // The next import reports a failure.
             _ = context.run_blocking(move || snapshot.remove_failed_imports()).await;
+        }
+        // That peer may be damaged too, and may need this replica's state.
+        if has_peer_failed && parity_time <= Instant::now() {
+            restore_from_parity(context).await;
+            parity_time = Instant::now() + PARITY_INTERVAL;
         }
         // Neither peer has the entries after `purged_id` either, so they are not committed. They would
         // keep the peers' gates from electing a leader.

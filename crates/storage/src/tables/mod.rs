@@ -18,7 +18,7 @@ pub(crate) type EntryIterator = Box<dyn Iterator<Item = Result<(Value, Value)>> 
 /// Strictly ascending keys, each with its new value or `None` for a deletion.
 pub(crate) type Batch<'a> = &'a mut dyn Iterator<Item = (&'a [u8], Option<&'a Value>)>;
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TableFile {
     /// A later table has a higher one.
     pub id: u64,

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use buttonwood_storage::TableScan;
+use buttonwood_storage::{ParityRepair, ParityWriter, TableScan};
 
 use super::*;
 
@@ -146,4 +146,58 @@ fn foreign_entries_among_the_table_files_are_ignored() {
         fs::create_dir_all(directory.join("lost+found/entry")).unwrap();
         assert_eq!(open_native_store(root.path()).get(b"key").as_deref(), Some(&b"new"[..]));
     }
+}
+
+#[test]
+fn parity_restores_one_block_of_each_stripe_and_changes_nothing_else() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = build_store(root.path());
+    (0..20_000_u64).for_each(|index| store.put(format!("key {index}").as_bytes(), &[7; 30]));
+    let snapshot = store.freeze().run();
+    ParityWriter::default().update_files(&snapshot).unwrap();
+    let paths = list_table_files(root.path()).into_iter();
+    let path = paths.max_by_key(|path| fs::metadata(path).unwrap().len()).unwrap();
+    let original = fs::read(&path).unwrap();
+    let stripe_distance = original.len().div_ceil(64 * 4096) * 4096;
+    let cases = [
+        (vec![0, 4096], true),
+        (vec![original.len() - 1], true),
+        (vec![0, stripe_distance], false),
+    ];
+    for (offsets, is_restorable) in cases {
+        let mut damaged = original.clone();
+        offsets.iter().for_each(|offset| damaged[*offset] ^= 1);
+        fs::write(&path, &damaged).unwrap();
+        let repair = snapshot.restore_from_parity().unwrap();
+        assert_eq!(repair == ParityRepair::Restored, is_restorable, "{offsets:?}");
+        assert!(fs::read(&path).unwrap() == *if is_restorable { &original } else { &damaged });
+    }
+
+    drop((store, snapshot));
+    fs::write(&path, &original[..original.len() - 1]).unwrap();
+    let directory = DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
+    let (substitute, _) = Store::open_or_substitute(&directory, || Ok(false)).unwrap();
+    let repair = substitute.get_flushed_snapshot().restore_from_parity().unwrap();
+    assert_eq!(repair, ParityRepair::NeedsRestart);
+    scan_tables(&Store::open(&directory).unwrap()).unwrap();
+}
+
+#[test]
+fn a_start_removes_the_parity_of_deleted_tables() {
+    let root = tempfile::tempdir().unwrap();
+    let mut store = build_store(root.path());
+    let count_parity_files = || {
+        let entries = fs::read_dir(root.path().join("state/generation-1")).unwrap().flatten();
+        entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("parity-")).count()
+    };
+    ParityWriter::default().update_files(&store.get_flushed_snapshot()).unwrap();
+    let paths = list_table_files(root.path());
+    assert_eq!(count_parity_files(), paths.len());
+    while paths.iter().any(|path| path.exists()) {
+        store.put(b"key", b"newer");
+        store.freeze().run();
+    }
+    drop(store);
+    drop(open_native_store(root.path()));
+    assert_eq!(count_parity_files(), 0);
 }
