@@ -30,6 +30,7 @@ const MAX_RETRIES: usize = 2;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server's error page may be long.
 const MAX_ERROR_CHARACTERS: usize = 600;
+const RANGE_REFUSAL: &str = "status code: 416 ";
 
 /// One thread, from the first request on, so that TLS and request signing never run on Raft's.
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
@@ -121,8 +122,14 @@ impl ObjectStore for S3Store {
         let read = self.run_request(name, async move |client, path| {
             let result = client.get_range(&path, range.clone()).await;
             // The client has no error of its own for a range that starts after the object's end.
-            let is_truncated = matches!(result, Err(object_store::Error::Generic { .. }))
-                && client.head(&path).await.is_ok_and(|object| object.size < range.end);
+            // Some stores ignore the range of an empty object instead of refusing it.
+            let is_truncated = match &result {
+                Err(error @ object_store::Error::Generic { .. }) => {
+                    error.to_string().contains(RANGE_REFUSAL)
+                        || client.head(&path).await.is_ok_and(|object| object.size < range.end)
+                }
+                _ => false,
+            };
             if is_truncated { Ok(Bytes::new()) } else { result }
         });
         Box::pin(async move {

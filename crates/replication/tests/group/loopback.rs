@@ -100,15 +100,17 @@ fn find_covered_table(directory: &Path) -> Option<PathBuf> {
 async fn damage_all_tables() {
     let root = tempfile::tempdir().unwrap();
     let (_endpoints, replicas) = start_group(&root).await;
-    let last_index =
-        replicas.iter().map(|replica| replica.get_status().last_log_index).max().unwrap();
-    for (replica, name) in replicas.iter().zip(["0", "1", "2"]) {
-        // A further flush could compact the table away.
-        while replica.get_status().flushed_index < last_index
-            || find_covered_table(&root.path().join(name)).is_none()
+    // A further flush could compact a table away. An entry is not flushed if a flush was running.
+    for attempt in 1.. {
+        sleep(Duration::from_secs(attempt)).await;
+        let statuses = Vec::from_iter(replicas.iter().map(Replica::get_status));
+        let last_index = statuses.iter().map(|status| status.last_log_index).max().unwrap();
+        if statuses.iter().all(|status| status.flushed_index == last_index)
+            && ["0", "1", "2"].iter().all(|it| find_covered_table(&root.path().join(it)).is_some())
         {
-            sleep(POLL_INTERVAL).await;
+            break;
         }
+        commit_command(&replicas, 29).await;
     }
     for name in ["0", "1", "2"] {
         let path = find_covered_table(&root.path().join(name)).unwrap();

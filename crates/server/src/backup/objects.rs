@@ -116,7 +116,7 @@ impl ObjectDirectory {
             .await
     }
 
-    /// Uploads each object of `segments` that the store of `host` lacks, and reads it back. It replaces none.
+    /// Uploads each object of `segments` that the store of `host` lacks, and verifies all. It replaces none.
     pub async fn restore_objects(
         &self,
         segments: &[ColdSegment],
@@ -144,7 +144,7 @@ impl ObjectDirectory {
         segment: &ColdSegment,
         tier: &ColdTier,
     ) -> Result<(), BackupError> {
-        match tier.check_first_page(segment).await {
+        match tier.download_segment(segment).await.map(drop) {
             Err(ColdError::Missing(_)) => {
                 tier.upload_segment(segment, self.read_object(segment).await?).await?;
                 Ok(tier.download_segment(segment).await.map(drop)?)
@@ -165,5 +165,31 @@ impl ObjectStore for ObjectDirectory {
         let result = File::open(self.0.join(name))
             .and_then(|file| file.read_exact_at(&mut bytes, range.start));
         Box::pin(std::future::ready(result.map(|()| bytes.into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restore_reports_an_object_that_is_altered_after_its_first_page() {
+        let root = tempfile::tempdir().unwrap();
+        let (store, mut bytes) = (ObjectDirectory(root.path().into()), vec![1; 1 << 20]);
+        let segments = [ColdSegment::from_bytes(0, &bytes)];
+        let restore_with = async |bytes: &[u8]| {
+            fs::write(store.get_path(&segments[0]), bytes).unwrap();
+            let host = Host::real().with_object_store(Some(Arc::new(store.clone())));
+            store.restore_objects(&segments, host).await
+        };
+        restore_with(&bytes).await.unwrap();
+        bytes[1 << 19] ^= 1;
+        let result = restore_with(&bytes).await;
+        assert!(
+            matches!(result, Err(BackupError::ObjectStore(ColdError::Altered(_)))),
+            "{result:?}"
+        );
     }
 }

@@ -184,12 +184,6 @@ impl ColdTier {
         }
     }
 
-    /// Checks that the object exists, and starts as it should.
-    pub async fn check_first_page(&self, segment: &ColdSegment) -> Result<(), ColdError> {
-        let page = ColdPage { segment: Arc::new(segment.clone()), index: 0 };
-        self.download_pages(vec![page]).await.map(drop)
-    }
-
     /// Reads again each page whose failure the status shows, which clears a problem that has ended.
     pub async fn retry_failed_pages(&self) {
         let pages = self.health.lock().list_failed_pages();
