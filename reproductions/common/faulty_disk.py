@@ -78,6 +78,8 @@ def serve_backing_file(path):
                 bad_offsets.add(int(mode.split()[1]))
             if mode.startswith("unwritable"):
                 unwritable_ranges.append(tuple(map(int, mode.split()[1:])))
+            if mode == "readable":
+                bad_offsets.clear()
             if mode == "healthy":
                 unwritable_ranges.clear()
             if mode == "power_loss":
@@ -137,6 +139,10 @@ class FaultyDisk:
             (block,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", offset // 4096)))
             self.set_mode(f"bad_sector {block * 4096}")
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def clear_bad_sectors(self) -> None:
+        """Ends a transient read error."""
+        self.set_mode("readable")
 
     def fail_writes(self, path, offset):
         """Fails each write of the block at `offset` of the file at `path`, until the mode is "healthy"."""

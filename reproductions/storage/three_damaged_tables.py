@@ -1,6 +1,6 @@
-"""REP-6: each of a chain's replicas has one flipped bit in a different part of its tables, and none is repaired.
+"""REP-6: each of a chain's replicas has one flipped bit in a different part of its tables, and all must be repaired.
 
-With --control only two replicas have one.
+A replica whose start needs its corrupt block exits, and is restarted once. With --control only two replicas have one.
 """
 
 from harness import IS_CONTROL, Cluster, Load, flip_bit, log, poll_until, run_test, wait_until
@@ -22,7 +22,13 @@ def test_three_damaged_tables():
         for node in replicas:
             node.start()
 
+        restarted_replicas = set()
+
         def is_repaired(node):
+            for replica in set(replicas) - restarted_replicas:
+                if replica.process.poll() is not None:
+                    restarted_replicas.add(replica)
+                    replica.start()
             return node.is_ready() and node.fetch_metrics().get('storage_repairs_total{part="tables"}')
 
         has_held = bool(poll_until(lambda: all(map(is_repaired, damaged_replicas)), 90))

@@ -62,6 +62,11 @@ impl FlushedState {
         Self { id: decode_applied_id(snapshot.get(APPLIED_ID_KEY)), snapshot }
     }
 
+    /// Returns `None` if the id of the last entry in `snapshot` is unreadable.
+    pub fn from_damaged(snapshot: StoreSnapshot) -> Option<Self> {
+        Some(Self { id: decode_applied_id(snapshot.try_get(APPLIED_ID_KEY).ok()?), snapshot })
+    }
+
     fn to_snapshot(&self) -> Snapshot {
         build_snapshot(self.id, SnapshotData::Flushed(self.clone()))
     }

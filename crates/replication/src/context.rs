@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, SharedApplier, decode_applied_id};
+use crate::applier::{Applier, FlushedState, SharedApplier};
 use crate::backup::serve_backups;
 use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
@@ -42,10 +42,7 @@ impl StoredState {
     /// Blocks.
     pub fn new(store: &Store, damaged: Option<DamagedStore>) -> Self {
         let (rebuild_cause, remains) = damaged.map(|it| (it.cause, it.remains)).unzip();
-        let remains = remains.flatten().and_then(|snapshot| {
-            let id = decode_applied_id(snapshot.try_get(APPLIED_ID_KEY).ok()?);
-            Some(FlushedState { id, snapshot })
-        });
+        let remains = remains.flatten().and_then(FlushedState::from_damaged);
         let flushed = remains.unwrap_or_else(|| FlushedState::new(store.get_flushed_snapshot()));
         Self { flushed, rebuild_cause }
     }

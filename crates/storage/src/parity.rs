@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::error::{IoContext, Result};
 use crate::tables::TableFile;
-use crate::{StoreSnapshot, indicates_damage};
+use crate::{Store, StoreSnapshot, indicates_damage};
 
 /// In a generation's directory, followed by the checksum of the covered file.
 const FILE_PREFIX: &str = "parity-";
@@ -172,12 +172,11 @@ impl ParityWriter {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ParityRepair {
     Unchanged,
     Restored,
-    /// Blocks were restored in a generation that this process could not open.
-    NeedsRestart,
+    /// Blocks were restored in a generation that this process could not open until now.
+    Reopened(StoreSnapshot),
 }
 
 impl StoreSnapshot {
@@ -193,11 +192,14 @@ impl StoreSnapshot {
             let path = directory.join(name);
             let Some(parity) = Parity::load(file_system, &path) else { continue };
             match parity.restore_blocks(file_system, &directory) {
-                Ok(true) if is_open => repair = ParityRepair::Restored,
-                Ok(true) => repair = ParityRepair::NeedsRestart,
+                Ok(true) => repair = ParityRepair::Restored,
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => _ = result.with_path("restore blocks from", &path)?,
             }
+        }
+        if !is_open && matches!(repair, ParityRepair::Restored) {
+            let store = Store::from_generation(parent.open_current_generation(|| Ok(true))?);
+            return Ok(ParityRepair::Reopened(store.get_flushed_snapshot()));
         }
         Ok(repair)
     }

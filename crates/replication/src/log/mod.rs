@@ -323,10 +323,14 @@ impl Log {
         alternative_index.take().map(|connected| *index = connected).is_some()
     }
 
+    /// Returns whether the start has found a gap, and the log has yet to be connected to a state.
+    pub fn has_gap(&self) -> bool {
+        self.lock_state().alternative_index.is_some()
+    }
+
     /// Returns the index below which no entry is needed. While the log has a gap, all are.
     fn get_first_needed_index(&self) -> u64 {
-        let State { index, alternative_index, .. } = &*self.lock_state();
-        get_next_index(index.get_purged_id().filter(|_| alternative_index.is_none()))
+        if self.has_gap() { 0 } else { get_next_index(self.get_purged_id()) }
     }
 
     /// Returns the consecutive entries that end with `last_id`, on whichever side of a gap they are,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use buttonwood_storage::{ParityRepair, ParityWriter};
 
+use crate::applier::FlushedState;
 use crate::context::ReplicaContext;
 
 /// Follows the flushes forever.
@@ -27,20 +28,23 @@ pub(crate) async fn write_parity(context: Arc<ReplicaContext>) {
     }
 }
 
-/// Restores what it can of the damaged state, so that the peers can copy it.
-pub(super) async fn restore_from_parity(context: &ReplicaContext) {
+/// Restores what it can of the damaged state, so that the peers can copy it. Returns that state if the
+/// start could not open it.
+pub(super) async fn restore_from_parity(context: &ReplicaContext) -> Option<FlushedState> {
     let (snapshot, log) = (context.get_flushed_snapshot(), context.peers.log.clone());
     let restore = move || {
         log.check_directory()?;
-        snapshot.restore_from_parity().map_err(io::Error::other)
-    };
-    match context.run_blocking(restore).await {
-        Ok(ParityRepair::Unchanged) => {}
-        Ok(ParityRepair::Restored) => tracing::warn!("restored damaged tables from their parity"),
-        Ok(ParityRepair::NeedsRestart) => {
-            tracing::warn!("restored damaged tables from their parity; restarting to open them");
-            context.peers.endpoint.get_host().request_restart();
+        let repair = snapshot.restore_from_parity().map_err(io::Error::other)?;
+        if !matches!(repair, ParityRepair::Unchanged) {
+            tracing::warn!("restored damaged blocks of the tables from their parity");
         }
-        Err(error) => tracing::warn!(%error, "cannot restore the tables from their parity"),
-    }
+        io::Result::Ok(match repair {
+            ParityRepair::Reopened(snapshot) => FlushedState::from_damaged(snapshot),
+            _ => None,
+        })
+    };
+    let result = context.run_blocking(restore).await;
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot restore the tables from parity"))
+        .ok()?
 }

@@ -62,8 +62,10 @@ async fn connect_own_entries(context: &ReplicaContext) -> bool {
         let result = log.prepend_entries(previous_id, entries).await;
         result.expect("the log's writer runs as long as this task");
     }
-    log.adopt_flushed_state(flushed_id);
-    true
+    if !context.started_with_substitute {
+        log.adopt_flushed_state(flushed_id);
+    }
+    !context.started_with_substitute
 }
 
 /// Rebuilds the state whenever it is found corrupt. The replica keeps replicating meanwhile.
@@ -129,7 +131,10 @@ async fn copy_from_any_peer(
         }
         // That peer may be damaged too, and may need this replica's state.
         if has_peer_failed && parity_time <= Instant::now() {
-            restore_from_parity(context).await;
+            if let Some(reopened) = restore_from_parity(context).await {
+                base = select_base(&reopened.snapshot);
+                context.flushed.send_replace(reopened);
+            }
             parity_time = Instant::now() + PARITY_INTERVAL;
         }
         // Neither peer has the entries after `purged_id` either, so they are not committed. They would

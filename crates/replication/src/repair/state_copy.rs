@@ -41,7 +41,7 @@ pub(super) async fn copy_state(
     let base = context.run_blocking(move || base.summarize()).await;
     let (accepts_entries, mut missing_entries) = (context.get_raft().is_err(), Vec::new());
     let history_guard = peers.history.acquire_guard();
-    let accepts_fragment = accepts_entries && !context.started_with_substitute;
+    let accepts_fragment = accepts_entries && peers.log.has_gap();
     let request = StateCopyRequest { purged_id, accepts_entries, accepts_fragment, base };
     sender.send(&peers.history.build_request(request)).await?;
     loop {
@@ -169,12 +169,17 @@ async fn read_flush_with_entries(
     context: &ReplicaContext,
     request: &StateCopyRequest,
 ) -> Option<(FlushedState, Vec<Entry>)> {
-    if !request.accepts_entries || may_lack_state(context) {
+    let (flushed, log) = (context.flushed.borrow().clone(), &context.peers.log);
+    // Before its first flush, a replica with a gap cannot tell whether it has lost its tables.
+    let offers_empty_state = request.accepts_fragment
+        && flushed.id.is_none()
+        && log.get_purged_id().is_none()
+        && log.get_last_id().is_some();
+    if !request.accepts_entries || may_lack_state(context) && !offers_empty_state {
         return None;
     }
-    let flushed = context.flushed.borrow().clone();
     let range = get_next_index(flushed.id)..get_next_index(request.purged_id);
-    let entries = context.peers.log.read_entries(range, usize::MAX).await;
+    let entries = log.read_entries(range, usize::MAX).await;
     are_connected(flushed.id, &entries, request.purged_id).then_some((flushed, entries))
 }
 

@@ -283,20 +283,34 @@ fn entries_after_a_gap_that_no_replica_can_fill_do_not_stop_the_group() {
 
 #[test]
 fn three_replicas_with_different_corrupt_entries_fill_each_others_gaps() {
-    for gap_count in [1, 3] {
-        let settings = ReplicationSettings { lazy_follower_interval_ms: 0, ..Default::default() };
+    for (gap_count, has_flush) in [(1, false), (3, false), (1, true), (3, true)] {
+        let settings = ReplicationSettings {
+            lazy_follower_interval_ms: 0,
+            follower_apply_interval_ms: 0,
+            min_flush_interval_ms: 0,
+            ..Default::default()
+        };
         let mut cluster = Cluster::start_initialized(1, settings);
+        let machines = cluster.machines.clone();
+        if has_flush {
+            cluster.spawn_proposal(0, 3 << 20);
+            cluster
+                .wait_until(|it| (0..3).all(|index| it.get_status(index).flushed_index.is_some()));
+            machines.iter().for_each(|machine| cluster.simulation.restart_process(*machine));
+        }
         // Each is a batch of one block.
-        for _ in 0..50 {
-            cluster.commit_commands(0, 1);
+        for _ in 0..24 {
+            let leader = cluster.wait_for_leader(&[0, 1, 2]);
+            cluster.commit_commands(leader, 1);
             cluster.run_for_ms(50);
         }
-        let machines = cluster.machines.clone();
         for (index, machine) in machines.iter().enumerate() {
             cluster.simulation.fail_machine(*machine, Failure::PowerLoss);
+            let disk = cluster.get_disk(index);
+            let (segment, _) = disk.list_files("data/log".as_ref()).unwrap().pop().unwrap();
             for gap in 0..gap_count {
-                let offset = (10 + 12 * gap + 4 * index as u64) * 4096 + 100;
-                cluster.get_disk(index).corrupt_byte(FIRST_SEGMENT.as_ref(), offset).unwrap();
+                let offset = (6 + 6 * gap + 2 * index as u64) * 4096 + 100;
+                disk.corrupt_byte(&segment, offset).unwrap();
             }
         }
         machines.iter().for_each(|machine| cluster.simulation.restart_process(*machine));

@@ -169,7 +169,7 @@ fn parity_restores_one_block_of_each_stripe_and_changes_nothing_else() {
         offsets.iter().for_each(|offset| damaged[*offset] ^= 1);
         fs::write(&path, &damaged).unwrap();
         let repair = snapshot.restore_from_parity().unwrap();
-        assert_eq!(repair == ParityRepair::Restored, is_restorable, "{offsets:?}");
+        assert_eq!(matches!(repair, ParityRepair::Restored), is_restorable, "{offsets:?}");
         assert!(fs::read(&path).unwrap() == *if is_restorable { &original } else { &damaged });
     }
 
@@ -178,7 +178,9 @@ fn parity_restores_one_block_of_each_stripe_and_changes_nothing_else() {
     let directory = DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
     let (substitute, _) = Store::open_or_substitute(&directory, || Ok(false)).unwrap();
     let repair = substitute.get_flushed_snapshot().restore_from_parity().unwrap();
-    assert_eq!(repair, ParityRepair::NeedsRestart);
+    let ParityRepair::Reopened(reopened) = repair else { panic!("the store was not reopened") };
+    assert_eq!(reopened.get(b"key").as_deref(), Some(&b"new"[..]));
+    drop(reopened);
     scan_tables(&Store::open(&directory).unwrap()).unwrap();
 }
 
