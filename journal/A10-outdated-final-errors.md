@@ -11,4 +11,13 @@ chain (`chain/reopened_destination_refused.py`, `history/reopened_chain_refused.
 
 **Test.** `simulation::final_errors::a_withdrawal_is_accepted_as_soon_as_the_aggregator_has_raised_the_quota` failed before the fix.
 
-**Open.** `leads/refused_id_cannot_be_paid_again.py` has another cause, and no fix was attempted: a client ignores the time up to which a refusal is recorded.
+## An id that was refused with a longer lifetime
+
+`leads/refused_id_cannot_be_paid_again.py` had another cause: clients ignored the time up to which a refusal is recorded, so a funded wallet got the old error.
+
+**Fix.** Both SDKs read that time from the error, and sign the id later next time. `transfer --id`, payouts and Rust's `withdraw`, `transfer` and `issue_token` do so at once.
+They read the message, which release 0.2.0's nodes send too.
+
+**Cost.** The new signing is valid as long as the refused one.
+
+**Tests.** `an_id_that_was_refused_with_a_longer_lifetime_is_paid_once_the_wallet_is_funded`, and "an id is signed later than the recorded refusal of another client's signing".

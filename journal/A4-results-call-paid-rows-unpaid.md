@@ -12,11 +12,26 @@ A dry run beside a paying run could also replace `unknown` with `unpaid`, which 
 writes `unpaid` only while it has held a lock exclusively since before its look-up, and paying runs share that lock. One exclusive
 lock for a whole run was rejected, because concurrent runs are promised to work.
 
-`unpaid` still describes one moment. A run on another machine, or a killed run's operation for 5 minutes, can pay the row later.
-The chain has no record of a signing, so a client cannot know that.
-
 **Cost.** An interrupted run reports `unknown` instead of `unpaid`, until a dry run. A run that is suspended during its look-up keeps
 others with the same results file from paying.
 
 **Tests.** `results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id` and
-`an_interrupted_run_calls_no_row_unpaid_until_it_looks_them_up_again`. Only `payout_results_power_loss.py` shows the missing sync.
+`an_interrupted_run_calls_no_row_unpaid_while_its_signings_are_valid`. Only `payout_results_power_loss.py` shows the missing sync.
+
+## A killed run's operation
+
+A dry run still called a row `unpaid` while a killed run's signing of it was valid. `cli/payout_unpaid_row_executes.py` delays that signing, and the row is then paid.
+
+| Option | Result |
+|---|---|
+| Record the expiry in the lock file | Misses other machines and the SDK |
+| Infer it from the last executed operation | A resumed run signs before it has executed anything |
+| Make each dry run wait 5 minutes | Also waits when nothing is in flight |
+| Record the expiry on the chain | Chosen |
+
+Before a run sends a signing, it executes a self-transfer whose id names the payout and the period of 2 minutes in which that signing expires. A look-up asks for the markers from
+the source's certified time on. If one exists, rows without a receipt are `unknown`. Rows are signed for 3 minutes, so that ends within the documented 5.
+
+**Cost.** One more certification at the start of a run, and every 2 minutes. Runs of earlier releases leave no marker.
+
+**Tests.** `a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute`. The two tests above expected `unpaid` right after a kill, which was this bug, and now expect `unknown`.

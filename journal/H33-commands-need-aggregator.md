@@ -1,6 +1,11 @@
 # H33: three commands need the aggregator
 
-**Found by** an independent tester, a model. **Open.** `cli/commands_need_aggregator.py` is its expected failure.
+**Found by** an independent tester, a model. **Narrowed, and open.** `cli/commands_need_aggregator.py` is its expected failure.
 
 With the aggregator down, `token list`, `policy show` and `policy set --refuse` exit 4, and worked in 0.2.0. The fix of A24 caused it: they confirm the registry, because a stale one omits tokens.
-That fix is kept, since it replaces a wrong answer by a retriable error. The rerun of a settled payout failed too, and no longer needs the aggregator.
+
+**Fixed.** A policy change that names only known chains and listed tokens needs no confirmation, unless it copies the list of all tokens. The other commands print what
+they know with their error. The test is `a_change_that_needs_no_complete_token_list_works_without_the_aggregator`.
+
+**Why the rest stays.** Those three state, or store, the complete list. The aggregator can commit a listing and be cut off before any other node has it. For a client that run is
+identical to one without the listing, however many gateways it asks, so exit code 0 would be wrong in one of them.

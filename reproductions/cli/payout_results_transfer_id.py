@@ -4,7 +4,6 @@ The control has a quota of 100 exits, so no batch is split.
 """
 
 import signal
-import time
 
 from devnet import ALICE_KEY, Devnet, HarnessError, collect_result, run_main, wait_until
 
@@ -22,8 +21,12 @@ def run_test(is_control):
         wait_until(lambda: devnet.get_balance(1, recipient, "DEV0") > 0, "the first credit")
         first_run.send_signal(signal.SIGINT)
         collect_result(first_run)
-        time.sleep(2)
-        devnet.run_checked(*command, "--dry-run")
+        wait_until(
+            lambda: devnet.run_checked(*command, "--dry-run")["unknown_count"] == 0,
+            "the expiry of the first run's signings",
+            timeout_seconds=320,
+            interval_seconds=2,
+        )
         results = devnet.read_results("payouts.default.results.csv")
         unpaid_ids = [row["transfer_id"] for row in results if row["status"] == "unpaid"]
         if not unpaid_ids:

@@ -6,44 +6,12 @@ source to record a refusal. The delayed bytes then arrive. The control is refuse
 instead, for the balance, which is restored before the bytes arrive.
 """
 
-import socket
-import threading
 import time
-from contextlib import suppress
-from urllib.parse import urlparse
 
+from delaying_proxy import DelayingProxy
 from devnet import ALICE_KEY, Devnet, HarnessError, run_main
 
 TRANSFER_ID = "0123456789abcdef0123456789abcdef"
-
-
-class DelayingProxy:
-    """Holds back a connection's client bytes, from those with TRANSFER_ID, until `release` is set."""
-
-    def __init__(self, gateway_url):
-        self.target = ("127.0.0.1", urlparse(gateway_url).port)
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
-        self.release = threading.Event()
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self):
-        while True:
-            client, server = self.listener.accept()[0], socket.create_connection(self.target)
-            for arguments in ((client, server, True), (server, client, False)):
-                threading.Thread(target=self.copy_bytes, args=arguments, daemon=True).start()
-
-    def copy_bytes(self, source, destination, is_from_client):
-        with suppress(OSError):
-            while data := source.recv(1 << 16):
-                is_delayed = is_from_client and bytes.fromhex(TRANSFER_ID) in data
-                if is_delayed:
-                    self.release.wait()
-                destination.sendall(data)
-                if is_delayed:
-                    # The client sent its next bytes later too.
-                    time.sleep(0.2)
-            destination.shutdown(socket.SHUT_WR)
 
 
 def run_test(is_control):
@@ -51,7 +19,7 @@ def run_test(is_control):
         sender = devnet.create_wallet("sender.key")
         recipient = devnet.create_wallet("recipient.key")
         devnet.fund_wallet(sender, chain=0, issuer=0, amount=100)
-        proxy = DelayingProxy(devnet.status["gateways"][0])
+        proxy = DelayingProxy(devnet.status["gateways"][0], TRANSFER_ID)
         command = ["transfer", "--key", "sender.key", "--chain", 0, "--to", recipient]
         command += ["--token", "DEV0", "--amount", 100]
         withdrawal = [*command, "--destination", 1, "--id", TRANSFER_ID]

@@ -182,7 +182,9 @@ async fn read_pages<T>(
         joined.unanswered_chains.extend(page.unanswered_chains);
         joined.next = page.next;
     }
-    joined.unanswered_chains.sort_by_key(|(chain, _)| *chain);
+    joined
+        .unanswered_chains
+        .sort_by_key(|(chain, error)| (*chain, error.code == ErrorCode::NotFound));
     joined.unanswered_chains.dedup_by_key(|(chain, _)| *chain);
     Ok((joined, page_error))
 }
@@ -207,8 +209,10 @@ fn finish_report<T>(
     if let Some(error) = page_error {
         return Err(Failure::from(error).with_partial_report(report));
     }
-    let mut missing =
-        page.unanswered_chains.iter().filter(|(chain, _)| !registry.is_chain_closed(*chain));
+    // `registry` may predate the reopening of a chain, so the server must call it closed too.
+    let mut missing = page.unanswered_chains.iter().filter(|(chain, error)| {
+        error.code != ErrorCode::NotFound || !registry.is_chain_closed(*chain)
+    });
     let Some((_, first_error)) = missing.next() else { return Ok(report) };
     let count = 1 + missing.count();
     let message = format!("the list lacks the results of {count} chains: {}", first_error.message);

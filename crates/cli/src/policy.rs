@@ -61,9 +61,16 @@ pub struct PolicyChanges {
 }
 
 impl PolicyChanges {
-    /// A known source can thus be blocked while the aggregator is down.
-    fn needs_latest_registry(&self, registry: &Registry) -> bool {
-        [&self.accept, &self.refuse, &self.minimum].iter().any(|tokens| !tokens.is_empty())
+    /// Chains and listings are never removed, so most changes work while the aggregator is down.
+    fn needs_latest_registry(&self, policy: &ClaimPolicy, registry: &Registry) -> bool {
+        let changed_tokens = self.accept.iter().chain(&self.refuse).map(String::as_str);
+        let copies_listed = policy.accepted_tokens.is_none() && changed_tokens.clone().count() > 0;
+        let minimum_tokens = self.minimum.iter().filter_map(|text| Some(text.split_once('=')?.0));
+        let is_listed = |text| {
+            parse_token(text, registry).is_ok_and(|id| registry.get_token_listing(id).is_some())
+        };
+        copies_listed
+            || !changed_tokens.chain(minimum_tokens).all(is_listed)
             || self.block.iter().chain(&self.unblock).any(|id| registry.get_chain(*id).is_none())
     }
 
@@ -151,10 +158,14 @@ pub async fn run_command(
     let mut current = client.get_claim_policy(chain).await?;
     let needs_latest_registry = match &command {
         PolicyCommand::Show { .. } => current.policy.accepted_tokens.is_none(),
-        PolicyCommand::Set { changes, .. } => changes.needs_latest_registry(&client.get_registry()),
+        PolicyCommand::Set { changes, .. } => {
+            changes.needs_latest_registry(&current.policy, &client.get_registry())
+        }
     };
     let registry = match needs_latest_registry {
-        true => confirm_registry(&client).await?,
+        true => confirm_registry(&client).await.map_err(|failure| {
+            failure.with_partial_report(describe_policy(chain, &current, &client.get_registry()))
+        })?,
         false => client.get_registry(),
     };
     if let PolicyCommand::Set { key, passphrase, changes, .. } = command {
@@ -168,17 +179,20 @@ pub async fn run_command(
             client.set_claim_policy(&wallet, chain, current.clone()).await?;
         }
     }
-    let policy = current.policy;
+    Ok(describe_policy(chain, &current, &registry))
+}
+
+fn describe_policy(chain: ChainId, current: &VersionedPolicy, registry: &Registry) -> Value {
+    let policy = &current.policy;
     let tokens = policy.accepted_tokens.as_ref().unwrap_or(registry.get_listed_tokens()).iter();
     let minimums = policy.minimum_amounts.iter();
-    let minimums =
-        minimums.map(|(token, amount)| add_amount(json!({}), *token, *amount, &registry));
-    Ok(json!({
+    let minimums = minimums.map(|(token, amount)| add_amount(json!({}), *token, *amount, registry));
+    json!({
         "chain": chain.0,
         "version": current.version,
         "blocked_sources": Vec::from_iter(policy.blocked_sources.iter().map(|source| source.0)),
         "accepts_listed_tokens": policy.accepted_tokens.is_none(),
-        "accepted_tokens": Vec::from_iter(tokens.map(|token| format_token(*token, &registry))),
+        "accepted_tokens": Vec::from_iter(tokens.map(|token| format_token(*token, registry))),
         "minimum_amounts": Vec::from_iter(minimums),
-    }))
+    })
 }

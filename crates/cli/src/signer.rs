@@ -109,10 +109,15 @@ impl Signer {
             let advice = if is_refused { "; --manual sends it for a later `claim`" } else { "" };
             Failure::from(error).with_note(format!("this run sent nothing{advice}"))
         })?;
+        let is_new_id = transfer_id.is_none();
         let transfer_id = signed.operation.transfer_id;
         let advice = format!("repeat the command with --id {transfer_id}");
         print_notice(&format!("sending; if interrupted, {advice}"));
-        match self.client.submit(signed).await {
+        let result = match is_new_id {
+            true => self.client.submit(signed).await,
+            false => self.client.submit_with_renewal(&self.wallet, signed).await,
+        };
+        match result {
             Ok(receipt) => Ok((transfer_id, receipt)),
             Err(error) if error.is_retriable() => {
                 Err(Failure::from(error).with_note(format!("the outcome is unknown: {advice}")))

@@ -45,8 +45,13 @@ pub struct IssuanceArguments {
 pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Result<Value, Failure> {
     let (issuance, cap) = match &command {
         TokenCommand::List => {
-            let registry = confirm_registry(&connect(options).await?).await?;
-            return Ok(json!({ "tokens": describe_listings(&registry) }));
+            let client = connect(options).await?;
+            let result = confirm_registry(&client).await;
+            let report = json!({ "tokens": describe_listings(&client.get_registry()) });
+            return match result {
+                Ok(_) => Ok(report),
+                Err(failure) => Err(failure.with_partial_report(report)),
+            };
         }
         TokenCommand::Create { issuance, cap } => {
             (issuance, Some(cap.as_ref().unwrap_or(&issuance.amount)))

@@ -20,7 +20,7 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt};
 
 use crate::TrustRoots;
-use crate::self_signed::fetch_verified_certificate;
+use crate::self_signed::{OperatorKeyPin, fetch_verified_certificate};
 use crate::server::Stub;
 use crate::trust_roots::build_config;
 
@@ -89,20 +89,21 @@ fn is_certificate_error(error: &(dyn std::error::Error + 'static)) -> bool {
 pub(crate) async fn connect_with_tls(
     uri: Uri,
     trust_roots: TrustRoots,
-) -> Result<MaybeHttpsStream<PlainStream>, BoxError> {
+) -> Result<(MaybeHttpsStream<PlainStream>, Option<OperatorKeyPin>), BoxError> {
     let connect = |config| build_tls_connector(config).oneshot(uri.clone()).boxed();
     let rejection = match connect(trust_roots.get_config().clone()).await {
         Err(error) if !trust_roots.is_exclusive && is_certificate_error(&*error) => error,
-        result => return result,
+        result => return Ok((result?, None)),
     };
     let certificate = fetch_verified_certificate(&uri, &trust_roots).await;
-    let certificate = certificate.map_err(|failure| match failure.error.code.is_retriable() {
-        true => failure.error.message,
-        false => format!("{rejection}, and {}", failure.error.message),
-    })?;
+    let (certificate, pin) =
+        certificate.map_err(|failure| match failure.error.code.is_retriable() {
+            true => failure.error.message,
+            false => format!("{rejection}, and {}", failure.error.message),
+        })?;
     let mut store = RootCertStore::empty();
     store.add(certificate.into())?;
-    connect(build_config(store)).await
+    Ok((connect(build_config(store)).await?, Some(pin)))
 }
 
 /// Returns a stub that connects on first use, and again after a failure. A server of another

@@ -20,6 +20,7 @@ pub const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_POLICY_AGE: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_DESTINATIONS: usize = 256;
 
+#[derive(Clone)]
 pub(crate) struct PolicyReading {
     result: Result<Arc<ClaimPolicy>, ApiError>,
     finished_at: Instant,
@@ -108,7 +109,9 @@ impl Client {
             if !record.has_replicas {
                 return Ok(Refusals::new());
             }
-            match self.read_policy(destination, MAX_POLICY_AGE).await {
+            let started_at = Instant::now();
+            let reading = self.read_policy(destination, MAX_POLICY_AGE).await;
+            match reading.result {
                 Ok(policy) if list_refusals(policy.clone()).is_empty() => {
                     return Ok(Refusals::new());
                 }
@@ -117,8 +120,10 @@ impl Client {
                     if policy.accepted_tokens.is_some()
                         || policy.blocked_sources.contains(&source) =>
                 {
-                    let latest_policy = self.read_policy(destination, Duration::ZERO).await;
-                    return Ok(list_refusals(latest_policy.unwrap_or(policy)));
+                    return match self.read_policy(destination, Duration::ZERO).await.result {
+                        Err(_) if reading.finished_at > started_at => Ok(list_refusals(policy)),
+                        result => result.map(list_refusals),
+                    };
                 }
                 result => read_error = result.err(),
             }
@@ -133,15 +138,11 @@ impl Client {
             return Ok(Refusals::new());
         }
         read_error.map_or(Ok(()), Err)?;
-        self.read_policy(destination, Duration::ZERO).await.map(list_refusals)
+        self.read_policy(destination, Duration::ZERO).await.result.map(list_refusals)
     }
 
     /// Concurrent callers share one read. A failed read is not reused by a later caller.
-    async fn read_policy(
-        &self,
-        destination: ChainId,
-        max_age: Duration,
-    ) -> Result<Arc<ClaimPolicy>, ApiError> {
+    async fn read_policy(&self, destination: ChainId, max_age: Duration) -> PolicyReading {
         let explain_error = |error: ApiError| {
             let message =
                 format!("{}; the policy of chain {destination} is unknown", error.message);
@@ -151,16 +152,20 @@ impl Client {
         let (started_at, retry) = (Instant::now(), self.caller.policy);
         // The read in flight may be that of a client with a later deadline.
         let limit = retry.deadline.max(retry.get_attempt_timeout(retry.deadline));
-        let mut cached = timeout(limit, entry.lock()).await.map_err(|_| {
-            explain_error(ApiError::new(ErrorCode::Unavailable, format!("no answer in {limit:?}")))
-        })?;
-        if let Some(PolicyReading { result, finished_at }) = &*cached
+        let Ok(mut cached) = timeout(limit, entry.lock()).await else {
+            let error = ApiError::new(ErrorCode::Unavailable, format!("no answer in {limit:?}"));
+            return PolicyReading {
+                result: Err(explain_error(error)),
+                finished_at: Instant::now(),
+            };
+        };
+        if let Some(reading @ PolicyReading { result, finished_at }) = &*cached
             && (*finished_at > started_at || (result.is_ok() && finished_at.elapsed() < max_age))
         {
-            return result.clone();
+            return reading.clone();
         }
         let result = self.get_claim_policy(destination).await.map_err(explain_error);
         let result = result.map(|current| Arc::new(current.policy));
-        cached.insert(PolicyReading { result, finished_at: Instant::now() }).result.clone()
+        cached.insert(PolicyReading { result, finished_at: Instant::now() }).clone()
     }
 }

@@ -12,7 +12,7 @@ use buttonwood_protocol::{Registry, hash_network_leaf};
 
 use crate::Client;
 use crate::failure::{Failure, accept_field};
-use crate::verifier::fetch_network_info;
+use crate::verifier::{ClockReading, fetch_network_info};
 
 /// The checkpoint time is fetched again after this, which bounds the drift of its estimate.
 const MAX_CLOCK_READING_AGE: Duration = Duration::from_secs(60);
@@ -67,19 +67,22 @@ impl Client {
     /// Returns the checkpoint time `lifetime` from now. It never reads the local wall clock, and
     /// asks a server about once a minute.
     pub async fn compute_valid_until_ms(&self, lifetime: Duration) -> Result<u64, ApiError> {
-        let estimate_time_ms = || {
-            let reading = self.verifier.get_clock_reading()?;
-            let is_recent = reading.read_at.elapsed() < MAX_CLOCK_READING_AGE;
-            is_recent.then(|| reading.estimate_time_ms(lifetime))
+        Ok(self.read_clock().await?.estimate_time_ms(lifetime))
+    }
+
+    pub(crate) async fn read_clock(&self) -> Result<ClockReading, ApiError> {
+        let get_recent_reading = || {
+            let reading = self.verifier.get_clock_reading();
+            reading.filter(|reading| reading.read_at.elapsed() < MAX_CLOCK_READING_AGE)
         };
-        if let Some(time_ms) = estimate_time_ms() {
-            return Ok(time_ms);
+        if let Some(reading) = get_recent_reading() {
+            return Ok(reading);
         }
         let call = self.caller.call(None, |server| async move {
             self.verifier.refresh_network_info(&server).await?;
             let message =
                 "the checkpoint time is unknown: the aggregator did not answer the server";
-            estimate_time_ms().ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
+            get_recent_reading().ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
         });
         Box::pin(call).await
     }

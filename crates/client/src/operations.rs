@@ -7,16 +7,15 @@ use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, Exit, OperationReceipt, Output, SignedOperation, TokenId,
-    TokenOperation, TransferId,
+    Action, Address, Amount, ChainId, Exit, Operation, OperationReceipt, Output, SignedOperation,
+    TokenId, TokenOperation, TransferId,
 };
 use bytes::Bytes;
-use tokio::time::Instant;
 
-use crate::failure::{Failure, accept_field, check_match};
+use crate::failure::{Failure, accept_field, check_match, mark_undecided};
 use crate::retry::Retry;
 use crate::server::Server;
-use crate::{Client, DEFAULT_OPERATION_LIFETIME, Wallet};
+use crate::{Client, Wallet};
 
 pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiError> {
     // An oversized message would end the stream that other operations share.
@@ -48,10 +47,38 @@ impl Client {
             self.verifier.observe_answer(&answer);
             answer
         };
-        retry.repeat_attempts(&attempt).await
+        let result = retry.repeat_attempts(&attempt).await;
+        result.inspect_err(|error| self.observe_refusal(operation.operation.transfer_id, error))
     }
 
-    /// Signs once more if a step of checkpoint time has made the first signing expire early.
+    /// [`Self::submit`] for a transfer id that may have earlier signings. If a later signing could
+    /// avoid the final error, `wallet` signs once more. So the error is not that of an earlier
+    /// refusal, and it holds for every earlier signing with the default lifetime.
+    pub async fn submit_with_renewal(
+        &self,
+        wallet: &Wallet,
+        signed: SignedOperation,
+    ) -> Result<OperationReceipt, ApiError> {
+        use ErrorCode::{InvalidAddress, InvalidSignature, TransferIdConflict};
+        let Operation { chain, transfer_id, action, .. } = signed.operation.clone();
+        let needs_renewal = |error: &ApiError| {
+            !error.is_retriable()
+                && !matches!(error.code, InvalidAddress | InvalidSignature | TransferIdConflict)
+        };
+        match self.submit(signed).await {
+            Err(error) if needs_renewal(&error) => {}
+            result => return result,
+        }
+        // Another process's estimate of the time may have been later than this client's, but not
+        // than the checkpoint that certified the refusal.
+        self.verifier.discard_clock_reading();
+        let renewal = async {
+            self.read_clock().await.map_err(mark_undecided)?;
+            self.submit(wallet.sign_unchecked(self, chain, transfer_id, action).await?).await
+        };
+        Box::pin(renewal).await
+    }
+
     async fn execute_action(
         &self,
         wallet: &Wallet,
@@ -59,17 +86,8 @@ impl Client {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<OperationReceipt, ApiError> {
-        let expires_at = Instant::now() + DEFAULT_OPERATION_LIFETIME;
-        let mut is_first_signing = true;
-        loop {
-            let signed = wallet.sign_action(self, chain, transfer_id, action.clone()).await?;
-            let result = self.submit(signed).await;
-            let has_expired = result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired);
-            if !(has_expired && is_first_signing && Instant::now() < expires_at) {
-                return result;
-            }
-            is_first_signing = false;
-        }
+        let signed = wallet.sign_action(self, chain, transfer_id, action).await?;
+        self.submit_with_renewal(wallet, signed).await
     }
 
     /// Signs and submits a withdrawal. To resolve an unknown outcome, call it again with the same

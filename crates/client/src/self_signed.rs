@@ -1,12 +1,13 @@
 //! Verifies a server's self-signed certificate from the network id.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use buttonwood_api::field::decode_field;
 use buttonwood_api::{NetworkInfo, proto};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{NetworkId, Registry, SignedTlsCertificate};
+use buttonwood_protocol::{NetworkId, PublicKey, Registry, SignedTlsCertificate};
 use connectrpc::http::Uri;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -55,12 +56,30 @@ impl TrustRoots {
     }
 }
 
+/// The operator's key that has vouched for a connection's self-signed certificate.
+pub(crate) struct OperatorKeyPin {
+    key: PublicKey,
+    trust_roots: TrustRoots,
+}
+
+impl OperatorKeyPin {
+    pub fn check_key(&self) -> io::Result<()> {
+        match self.trust_roots.verifier.get() {
+            Some(verifier) if verifier.get_registry().get_operator_key() != self.key => {
+                Err(io::Error::other("the connection was verified with a retired operator key"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 pub(crate) async fn fetch_verified_certificate(
     uri: &Uri,
     trust_roots: &TrustRoots,
-) -> Result<Vec<u8>, Failure> {
+) -> Result<(Vec<u8>, OperatorKeyPin), Failure> {
     let (signed, registry) = fetch_signed_certificate(uri, trust_roots).await?;
-    verify_certificate(uri, &signed, &registry).map(|()| signed.certificate)
+    let pin = OperatorKeyPin { key: registry.get_operator_key(), trust_roots: trust_roots.clone() };
+    verify_certificate(uri, &signed, &registry).map(|()| (signed.certificate, pin))
 }
 
 /// Returns the server's unverified certificate, and the latest verified registry.

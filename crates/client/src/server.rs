@@ -16,6 +16,7 @@ use tower::{BoxError, Service, ServiceExt};
 
 use crate::TrustRoots;
 use crate::connector::{build_plain_connector, build_stub, connect_with_tls, get_host_and_port};
+use crate::self_signed::OperatorKeyPin;
 use crate::silence_detector::{MonitoredStream, ServerList, SilenceDetector};
 use crate::submit_stream::SubmitStream;
 
@@ -53,7 +54,7 @@ pub(crate) fn parse_url(url: &str) -> Result<Uri, ApiError> {
 
 /// Returns a stub whose connection attempts fail while `silent_until` is in the future, and whose
 /// connections fail when `detector` finds the server silent.
-fn build_abortable_stub<C>(
+fn build_abortable_stub<C, S>(
     uri: &Uri,
     network: Option<NetworkId>,
     connector: C,
@@ -61,14 +62,20 @@ fn build_abortable_stub<C>(
     detector: Arc<SilenceDetector>,
 ) -> Stub
 where
-    C: Service<Uri, Error = BoxError, Future: Send> + Clone + Send + Sync + 'static,
-    C::Response: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
+    C: Service<Uri, Response = (S, Option<OperatorKeyPin>), Error = BoxError, Future: Send>
+        + Clone
+        + Send
+        + Sync
+        + 'static,
+    S: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
 {
     let abort_if_silent = move |attempt: C::Future| {
         let (mut silent_until, detector) = (silent_until.clone(), detector.clone());
         async move {
             tokio::select! {
-                result = attempt => Ok(MonitoredStream::new(result?, detector.clone())),
+                result = attempt => result.map(|(stream, pin)| {
+                    MonitoredStream::new(stream, detector.clone()).with_key_pin(pin)
+                }),
                 error = detector.clone().detect_silence(false) => Err(error.into()),
                 Ok(_) = silent_until.wait_for(|time| *time > Instant::now()) => {
                     Err(BoxError::from("its host is silent"))
@@ -103,7 +110,7 @@ impl Server {
                 build_abortable_stub(
                     &uri,
                     network,
-                    build_plain_connector(),
+                    build_plain_connector().map_response(|stream| (stream, None)),
                     silent_until.subscribe(),
                     detector,
                 )

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::failure::Failure;
+use crate::self_signed::OperatorKeyPin;
 use crate::server::Server;
 
 /// A server is probed if it sends nothing for this long after a write, or after a series of reads.
@@ -116,6 +117,7 @@ pub(crate) struct MonitoredStream<S> {
     is_flush_blocked: bool,
     series_read_count: u32,
     last_read_at: Instant,
+    key_pin: Option<OperatorKeyPin>,
 }
 
 impl<S> MonitoredStream<S> {
@@ -128,7 +130,17 @@ impl<S> MonitoredStream<S> {
             is_flush_blocked: false,
             series_read_count: 0,
             last_read_at: Instant::now(),
+            key_pin: None,
         }
+    }
+
+    /// Also fails each read and write once the client knows that the pinned key is retired.
+    pub fn with_key_pin(self, key_pin: Option<OperatorKeyPin>) -> Self {
+        Self { key_pin, ..self }
+    }
+
+    fn check_key_pin(&self) -> io::Result<()> {
+        self.key_pin.as_ref().map_or(Ok(()), OperatorKeyPin::check_key)
     }
 
     fn start_detection(&mut self) {
@@ -174,6 +186,7 @@ impl<S> MonitoredStream<S> {
     where
         S: Unpin,
     {
+        self.check_key_pin()?;
         let result = write(Pin::new(&mut self.stream), context);
         self.start_detection();
         let was_blocked = std::mem::replace(&mut self.is_write_blocked, result.is_pending());
@@ -187,6 +200,7 @@ impl<S: Read + Unpin> Read for MonitoredStream<S> {
         context: &mut Context,
         buffer: ReadBufCursor,
     ) -> Poll<io::Result<()>> {
+        self.check_key_pin()?;
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         if result.is_pending() {
             if self.series_read_count >= MIN_SERIES_READS {

@@ -159,6 +159,7 @@ impl<T> Submitter<T> {
         self.client.verifier.observe_answer(&result);
         if let Err(failure) = &result {
             let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
+            self.client.observe_refusal(operation.operation.transfer_id, &failure.error);
             caller.observe_failure(chain, server, *started_at, failure);
             caller.routes.record_failure(chain, server, failure);
             if failure.is_server_down {

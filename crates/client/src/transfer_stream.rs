@@ -1,12 +1,14 @@
 //! A verified stream of one chain's certified exits or credits that resumes by itself.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
-use buttonwood_messages::ApiError;
-use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, TransferKind};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, RegistryVersion, TransferKind};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::task::JoinError;
@@ -14,8 +16,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
-use crate::retry::Retry;
+use crate::retry::{Retry, RetryPolicy};
 use crate::server::Server;
+
+/// The latest certificate of a paused chain may never arrive.
+const CURSOR_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Yields every certified epoch once and in order, empty ones included.
 pub struct TransferStream {
@@ -36,6 +41,17 @@ struct Cursor {
     kind: TransferKind,
     next_height: Height,
     previous_hash: Option<Hash>,
+}
+
+impl Cursor {
+    fn report_discarded_epoch(self) -> Failure {
+        let message = format!(
+            "chain {} no longer has the epoch that was read before height {}; a recovery may have \
+             discarded it, so reverse the transfers after the cut, and resume from there",
+            self.chain, self.next_height
+        );
+        Failure::new(ErrorCode::NotFound, message)
+    }
 }
 
 type Response = (Vec<EpochTransfers>, Cursor);
@@ -64,6 +80,23 @@ impl Client {
         }
     }
 
+    /// After a recovery, a subscription gets only heartbeats until the chain passes `cursor` again.
+    /// A failed read decides nothing: the next heartbeat repeats it.
+    async fn check_cursor(&self, cursor: Cursor) -> Result<(), Failure> {
+        let Some(hash) = cursor.previous_hash else { return Ok(()) };
+        let policy = RetryPolicy::from_deadline(CURSOR_CHECK_TIMEOUT);
+        let latest = self.with_retry_policy(policy).get_certificate(cursor.chain, None).await;
+        let is_discarded = latest.is_ok_and(|latest| {
+            match latest.header.height.next().cmp(&cursor.next_height) {
+                // Each recovery retires a key. Without one, a lower certificate is merely outdated.
+                Ordering::Less => self.get_registry().get_aggregator_key().1 > RegistryVersion(0),
+                Ordering::Equal => latest.header.compute_hash() != hash,
+                Ordering::Greater => false,
+            }
+        });
+        if is_discarded { Err(cursor.report_discarded_epoch()) } else { Ok(()) }
+    }
+
     async fn verify_epochs(
         &self,
         server: &Server,
@@ -74,12 +107,14 @@ impl Client {
         for message in response.epochs {
             let epoch: EpochTransfers = accept_field(decode_field("epochs", &message.encoded))?;
             let header = &epoch.certificate.header;
-            let is_next = (header.chain, header.height) == (cursor.chain, cursor.next_height)
-                && cursor.previous_hash.is_none_or(|hash| hash == header.previous_hash);
-            check_match(is_next, "the epoch's chain, height or previous_hash")?;
+            let is_next = (header.chain, header.height) == (cursor.chain, cursor.next_height);
+            check_match(is_next, "the epoch's chain or height")?;
             self.verifier
                 .verify(server, |keys, cache| epoch.verify(cursor.kind, keys, cache))
                 .await?;
+            if cursor.previous_hash.is_some_and(|hash| hash != header.previous_hash) {
+                return Err(cursor.report_discarded_epoch());
+            }
             cursor.next_height = header.height.next();
             cursor.previous_hash = Some(header.compute_hash());
             epochs.push(epoch);
@@ -130,6 +165,18 @@ impl TransferStream {
         self.epochs.front().map_or(self.cursor.next_height, |epoch| epoch.certificate.header.height)
     }
 
+    /// Returns the hash of the header before [`Self::get_next_height`], if it is known.
+    pub fn get_previous_hash(&self) -> Option<Hash> {
+        let next_header = self.epochs.front().map(|epoch| &epoch.certificate.header);
+        next_header.map(|header| header.previous_hash).or(self.cursor.previous_hash)
+    }
+
+    /// Makes a new stream continue one whose [`Self::get_previous_hash`] was `previous_hash`.
+    pub fn with_previous_hash(mut self, previous_hash: Option<Hash>) -> Self {
+        self.cursor.previous_hash = previous_hash;
+        self
+    }
+
     async fn receive_response(&mut self) -> Result<(), ApiError> {
         let is_resumed = self.task.is_some();
         let task = self.task.get_or_insert_with(|| {
@@ -168,6 +215,9 @@ async fn receive_with_retries(
             response.ok_or_else(|| Failure::from_lost_connection("the subscription ended"))?
         };
         if let Some(response) = retry.run_attempt(&subscription.server, attempt).await? {
+            if response.0.is_empty() {
+                client.check_cursor(cursor).await.map_err(|failure| failure.error)?;
+            }
             return Ok((subscription, response));
         }
     }

@@ -44,7 +44,7 @@ struct Refresh {
 /// The time of the latest checkpoint at a moment of the local monotonic clock.
 #[derive(Clone, Copy)]
 pub(crate) struct ClockReading {
-    time_ms: u64,
+    pub time_ms: u64,
     pub read_at: Instant,
 }
 
@@ -82,6 +82,10 @@ impl Verifier {
 
     pub fn get_clock_reading(&self) -> Option<ClockReading> {
         *self.clock.lock()
+    }
+
+    pub fn discard_clock_reading(&self) {
+        *self.clock.lock() = None;
     }
 
     /// Discards the clock reading if `answer` suggests that checkpoint time has stepped forward, or

@@ -33,7 +33,7 @@ impl SigningTimes {
         self.0.iter().find_map(|generation| generation.get(&transfer_id).copied())
     }
 
-    fn choose_next_ms(&mut self, transfer_id: TransferId, default_ms: u64) -> u64 {
+    pub fn choose_next_ms(&mut self, transfer_id: TransferId, default_ms: u64) -> u64 {
         let last_ms = self.get_last_ms(transfer_id).unwrap_or(0);
         let valid_until_ms = default_ms.max(last_ms.saturating_add(1));
         let [current, previous] = &mut self.0;
@@ -46,11 +46,21 @@ impl SigningTimes {
 }
 
 impl Client {
+    /// Makes the next signing of `transfer_id` later than a recorded refusal that `error` names.
+    pub(crate) fn observe_refusal(&self, transfer_id: TransferId, error: &ApiError) {
+        if let Some(time_ms) = error.find_refusal_time_ms() {
+            self.signing_times.lock().choose_next_ms(transfer_id, time_ms);
+        }
+    }
+
     /// Returns the time until which a new signing of `transfer_id` is valid:
-    /// [`DEFAULT_OPERATION_LIFETIME`] from now, and strictly later than this client's last choice.
+    /// [`DEFAULT_OPERATION_LIFETIME`] after a checkpoint that was read within a minute, and strictly
+    /// later than this client's last choice.
     /// A chain's refusal covers every signing of the id up to the refused one's time.
     pub async fn choose_valid_until_ms(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
-        let default_ms = self.compute_valid_until_ms(DEFAULT_OPERATION_LIFETIME).await?;
+        // With the time since that checkpoint added, a later process could choose an earlier time.
+        let lifetime_ms = DEFAULT_OPERATION_LIFETIME.as_millis() as u64;
+        let default_ms = self.read_clock().await?.time_ms.saturating_add(lifetime_ms);
         Ok(self.signing_times.lock().choose_next_ms(transfer_id, default_ms))
     }
 }

@@ -103,6 +103,10 @@ pub struct ApiError {
     pub is_undecided: bool,
 }
 
+/// Both SDKs read the time that follows it, so it must not change.
+const RECORDED_REFUSAL_PREFIX: &str =
+    "the chain has refused this transfer id for good up to valid_until_ms=";
+
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
         Self { code, message: message.to_string(), sequencer: None, is_undecided: false }
@@ -110,6 +114,17 @@ impl ApiError {
 
     pub fn is_retriable(&self) -> bool {
         self.is_undecided || self.code.is_retriable()
+    }
+
+    /// For a signing that the chain's record of a refusal up to `valid_until_ms` covers.
+    pub fn from_recorded_refusal(code: ErrorCode, valid_until_ms: u64) -> Self {
+        let advice = "to try again, sign it with a later time";
+        Self::new(code, format!("{RECORDED_REFUSAL_PREFIX}{valid_until_ms}; {advice}"))
+    }
+
+    /// Returns the `valid_until_ms` of an error from [`Self::from_recorded_refusal`].
+    pub fn find_refusal_time_ms(&self) -> Option<u64> {
+        self.message.strip_prefix(RECORDED_REFUSAL_PREFIX)?.split_once(';')?.0.parse().ok()
     }
 }
 

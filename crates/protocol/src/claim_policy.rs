@@ -46,9 +46,14 @@ pub struct PolicyUpdate {
     pub signature: Signature,
 }
 
+impl VersionedPolicy {
+    pub fn compute_hash(&self, chain: ChainId) -> crate::Hash {
+        hash_value(Domain::PolicyUpdate, &(chain, self))
+    }
+}
+
 fn build_statement(network: NetworkId, chain: ChainId, next: &VersionedPolicy) -> Statement {
-    let hash = hash_value(Domain::PolicyUpdate, &(chain, next));
-    Statement::new(Domain::PolicyUpdate, network, &hash)
+    Statement::new(Domain::PolicyUpdate, network, &next.compute_hash(chain))
 }
 
 impl PolicyUpdate {

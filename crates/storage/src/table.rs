@@ -101,6 +101,7 @@ macro_rules! implement_ordered_key {
 implement_ordered_key! {
     (): |_unit| [];
     u32: |number| number.to_be_bytes();
+    u64: |number| number.to_be_bytes();
     Hash: |hash| *hash;
     Address: |address| address.0;
     ChainId: |chain| chain.0.to_be_bytes();

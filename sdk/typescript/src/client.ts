@@ -175,7 +175,10 @@ export class Client {
     const timeMs =
       this.#verifier.estimateTimeMs() ??
       (await this.#caller.call((service) => this.#verifier.fetchTimeMs(service), options));
-    const requestedMs = timeMs + BigInt(lifetimeMs);
+    // With the time since the checkpoint added, a later process could choose an earlier time.
+    const checkpointTimeMs =
+      lifetimeMs >= DEFAULT_LIFETIME_MS ? this.#verifier.getCheckpointTimeMs() : undefined;
+    const requestedMs = (checkpointTimeMs ?? timeMs) + BigInt(lifetimeMs);
     const validUntilMs = this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
     const operation = { chain, transferId, validUntilMs, action };
     return signOperation(this.registry.networkId, wallet, operation);
@@ -213,7 +216,10 @@ export class Client {
         const result = await queue.submit(encoded, signal);
         // Checkpoint time may have stepped forward since the operation was signed.
         if (result?.error?.code === "EXPIRED") this.#verifier.discardClockReading();
-        if (result?.error) throw readErrorMessage(result.error);
+        if (result?.error) {
+          this.#signingTimes.observeRefusal(signed.operation.transferId, result.error.message);
+          throw readErrorMessage(result.error);
+        }
         checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
         // A copy, so that a stored receipt does not keep its whole response in memory.
         return result.receipt.encoded.slice();

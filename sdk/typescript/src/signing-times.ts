@@ -3,6 +3,9 @@
 
 /** Between one and two times this many of the latest signings are remembered. */
 const MAX_GENERATION_SIZE = 32_768;
+/** With at most 19 digits, a later time fits in 64 bits. */
+const RECORDED_REFUSAL =
+  /^the chain has refused this transfer id for good up to valid_until_ms=(\d{1,19});/;
 
 const normalizeId = (transferId: string) => transferId.trim().toLowerCase();
 
@@ -13,6 +16,12 @@ export class SigningTimes {
   #getLastValidUntilMs(transferId: string): bigint | undefined {
     const key = normalizeId(transferId);
     return this.#current.get(key) ?? this.#previous.get(key);
+  }
+
+  /** Makes the next signing of `transferId` later than a recorded refusal that `message` names. */
+  observeRefusal(transferId: string, message: string): void {
+    const timeMs = RECORDED_REFUSAL.exec(message)?.[1];
+    if (timeMs !== undefined) this.chooseValidUntilMs(transferId, BigInt(timeMs));
   }
 
   /** Returns `requestedMs`, unless `transferId` has been signed with that time or a later one. */

@@ -76,6 +76,11 @@ export class Verifier {
     return this.#clock.timeMs + BigInt(Math.floor(elapsedMs));
   }
 
+  /** Returns the time of the last checkpoint that was read. */
+  getCheckpointTimeMs(): bigint | undefined {
+    return this.#clock?.timeMs;
+  }
+
   discardClockReading(): void {
     this.#clock = undefined;
   }

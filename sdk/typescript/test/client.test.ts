@@ -281,6 +281,34 @@ test("a refused payment never executes, and its id pays once when it is signed a
   assert.equal(await client.getBalance(0, recipient, "0:0"), 50n);
 });
 
+test("an id is signed later than the recorded refusal of another client's signing", async () => {
+  const payer = await Wallet.fromSecretKey(generateSecretKey());
+  const payment = buildTransfer(await generateAddress(), 50n);
+  const otherClient = await Client.connect(devnet);
+  const refused = await otherClient.signAction(payer, 0, payment, { lifetimeMs: 1_800_000 });
+  const expected = { code: "INSUFFICIENT_BALANCE", retriable: false };
+  await assert.rejects(otherClient.submit(refused), expected);
+  await executeAction(buildTransfer(payer.address, 50n));
+  const { transferId } = refused.operation;
+  const payAgain = async () =>
+    client.submit(await client.signAction(payer, 0, payment, { transferId }));
+  await assert.rejects(payAgain(), expected);
+  await payAgain();
+});
+
+test("clients that have read the same checkpoint sign an id with the same time", async (context) => {
+  const info = await client.callUnverified((service) => service.getNetworkInfo({}));
+  const [transferId, payment] = [generateTransferId(), buildTransfer(alice.address, 1n)];
+  const times = [];
+  for (const delayMs of [100, 0]) {
+    const proxied = await connectThroughProxy(context, () => ({ getNetworkInfo: () => info }));
+    await new Promise((resolve) => setTimeout(resolve, delayMs));
+    const { operation } = await proxied.signAction(alice, 0, payment, { transferId });
+    times.push(operation.validUntilMs);
+  }
+  assert.equal(times[0], times[1]);
+});
+
 test("an operation for an unknown chain fails at once, but not for good", async () => {
   const strict = await Client.connect({ ...devnet, onRetry: (error) => assert.fail(error) });
   const signed = await strict.signAction(alice, 99, buildTransfer(alice.address, 1n));

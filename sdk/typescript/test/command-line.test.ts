@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { startDevnet } from "@buttonwood/test-support/devnet";
 import { waitUntil } from "@buttonwood/test-support/wait";
+import { Client, generateSecretKey, Wallet } from "../src/index.js";
 import { hashExit } from "../src/protocol/hashes.js";
 import { operationReceiptBodyCoder, receiptCoder } from "../src/protocol/schema.js";
 import { createProxyHandler, generateAddress, type Overrides, refuseCall } from "./support.js";
@@ -176,4 +177,48 @@ test("the files of an export that spans a key rotation reconcile", async (contex
   }));
   await devnet.runCommand("export", "--all-chains", "--output-directory", "exports", ...urls);
   await devnet.runCommand("reconcile", "exports");
+});
+
+test("exit code 3 with --id also holds for an earlier signing with a later time", async (context) => {
+  const client = await Client.connect(devnet);
+  const earlierInfo = await client.callUnverified((service) => service.getNetworkInfo({}));
+  const [secretKey, recipient] = [generateSecretKey(), await generateAddress()];
+  const payer = await Wallet.fromSecretKey(secretKey);
+  const keyFile = join(devnet.temporaryDirectory, "payer.key");
+  await writeFile(keyFile, secretKey, { mode: 0o600 });
+  const payment = ["transfer", "--chain", "0", "--token", "DEV0"];
+  const fundPayer = () =>
+    devnet.runCommand(...payment, ...KEY, "--to", payer.address, "--amount", "1base");
+  await fundPayer();
+  await client.refreshRegistry();
+  const action = { kind: "transfer", recipient, token: "0:0", amount: 2n } as const;
+  const delayed = await client.signAction(payer, 0, action);
+  let readCount = 0;
+  const urls = await startProxy(context, (upstream) => ({
+    getNetworkInfo: (request) =>
+      readCount++ === 0 ? earlierInfo : upstream.getNetworkInfo(request),
+    submitStream: () => refuseCall("UNAVAILABLE", true),
+  }));
+  urls.push("--url", devnet.urls.join());
+  const repeat = ["--key", keyFile, "--to", recipient, "--id", delayed.operation.transferId];
+  await assert.rejects(devnet.runCommand(...payment, ...repeat, "--amount", "2base", ...urls), {
+    code: 3,
+  });
+  await fundPayer();
+  await assert.rejects(client.submit(delayed), { code: "INSUFFICIENT_BALANCE" });
+});
+
+test("a search is incomplete without a chain that only a stale registry calls closed", async (context) => {
+  await devnet.runCommand("operator", "close-chain", "1");
+  const client = await Client.connect(devnet);
+  const staleInfo = await client.callUnverified((service) => service.getNetworkInfo({}));
+  await devnet.runCommand("operator", "resume-chain", "1");
+  const unansweredChains = [{ chain: 1, error: { code: "UNAVAILABLE", retriable: true } }];
+  const urls = await startProxy(context, () => ({
+    getNetworkInfo: () => staleInfo,
+    findWallet: () => ({ unansweredChains }),
+  }));
+  await assert.rejects(devnet.runCommand("find-wallet", await generateAddress(), ...urls), {
+    code: 4,
+  });
 });

@@ -9,6 +9,7 @@ use buttonwood_protocol::{PolicyUpdate, VersionedPolicy};
 use super::Call;
 use crate::handle::report_not_sequencer;
 use crate::state::Command;
+use crate::state::tables::REPLACED_POLICIES;
 
 /// Hashing the largest policy and verifying its signature.
 const AUTHORIZATION_COST: Duration = Duration::from_millis(1);
@@ -33,7 +34,7 @@ impl Call<'_> {
             result.map_err(|error| report_not_sequencer(chain.id, error, error.leader))?;
         }
         let current = self.sequencer.get_policy();
-        if *current == next {
+        if *current == next || (next.version < current.version && self.was_replaced(&next).await?) {
             return Ok(next);
         }
         let message = format!(
@@ -46,6 +47,15 @@ impl Call<'_> {
             if is_stale { ErrorCode::InvalidArgument } else { ErrorCode::Unavailable },
             message,
         ))
+    }
+
+    /// Returns whether `policy` was in effect before the current one.
+    async fn was_replaced(&self, policy: &VersionedPolicy) -> Result<bool, ApiError> {
+        let version = policy.version;
+        let hash = self.epochs.read_snapshot(self.client, 1, move |state| {
+            REPLACED_POLICIES.read(&state.view, &version)
+        });
+        Ok(hash.await? == Some(policy.compute_hash(self.sequencer.chain.id)))
     }
 
     async fn authorize_update(&self, update: PolicyUpdate) -> Result<VersionedPolicy, ApiError> {

@@ -379,7 +379,9 @@ impl StateMachine for ChainMachine {
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
                     tables::POLICY.put(store, &(), &next);
-                    self.policy.send_replace(Arc::new(next));
+                    let replaced = self.policy.send_replace(Arc::new(next));
+                    let hash = replaced.compute_hash(self.get_header().chain);
+                    tables::REPLACED_POLICIES.put(store, &replaced.version, &hash);
                 }
                 None
             }

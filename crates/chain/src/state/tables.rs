@@ -56,6 +56,8 @@ pub const MIGRATION: Table<(), MigrationProgress> = Table::new(33);
 pub const COMMAND_PARTS: Table<u32, CommandPart> = Table::new(34);
 /// Absent until the policy is first set.
 pub const POLICY: Table<(), VersionedPolicy> = Table::new(20);
+/// By version, the hash of each policy that a later one has replaced.
+pub const REPLACED_POLICIES: Table<u64, Hash> = Table::new(28);
 pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);
 /// For each bucket of keys, the deleted record with the latest `valid_until_ms`.
 pub const EXPIRED_REFUSALS: Table<u32, Refusal> = Table::new(22);

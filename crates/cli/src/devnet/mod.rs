@@ -5,6 +5,7 @@ mod launcher;
 mod supervisor;
 
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use buttonwood_deployment::{Deployment, Operator, raise_open_file_limit};
@@ -13,14 +14,15 @@ use clap::{Subcommand, value_parser};
 pub use directory::Devnet;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::failure::Failure;
-use crate::output::Printer;
+use crate::output::{Printer, print_notice};
 
 /// Each chain takes three processes and six ports.
 const MAX_DEVNET_CHAINS: i64 = 1_000;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const SUPERVISOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_ROLE_REQUESTS: usize = 128;
 
 #[derive(Subcommand)]
@@ -62,14 +64,31 @@ pub async fn run_command(
 
 async fn start_devnet(devnet: &Devnet, chain_count: Option<u32>) -> Result<Value, Failure> {
     devnet.check_chain_count(chain_count)?;
-    if devnet.find_supervisor()?.is_none() {
+    if !wait_for_supervisor(devnet).await? {
         launcher::launch_supervisor(devnet, chain_count).await?;
-    } else if Deployment::exists(devnet.get_root()) {
-        Operator::new(&devnet.open()?)?.wait_until_ready(Instant::now() + READY_TIMEOUT).await?;
-    } else {
-        return Err(devnet.get_lock().build_busy_failure());
     }
     devnet.describe(devnet.find_supervisor()?)
+}
+
+/// Returns `true` once the nodes of a running supervisor are ready, and `false` if none runs or it
+/// exits, as that of a killed `devnet up` does.
+async fn wait_for_supervisor(devnet: &Devnet) -> Result<bool, Failure> {
+    let Some(supervisor) = devnet.find_supervisor()? else { return Ok(false) };
+    if !Deployment::exists(devnet.get_root()) {
+        return Err(devnet.get_lock().build_busy_failure());
+    }
+    print_notice(&format!("waiting for the nodes of supervisor {supervisor}"));
+    let operator = Operator::new(&devnet.open()?)?;
+    let mut readiness = pin!(operator.wait_until_ready(Instant::now() + READY_TIMEOUT));
+    loop {
+        let result = timeout(SUPERVISOR_POLL_INTERVAL, &mut readiness).await;
+        if devnet.find_supervisor()?.is_none() {
+            return Ok(false);
+        }
+        if let Ok(result) = result {
+            return Ok(result.map(|()| true)?);
+        }
+    }
 }
 
 async fn get_status(devnet: &Devnet) -> Result<Value, Failure> {

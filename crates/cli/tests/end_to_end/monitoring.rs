@@ -63,7 +63,8 @@ async fn metrics_show_transfers_refusals_and_equivocation() {
     assert_eq!(sum("buttonwood_chain_operations_total"), 1.0);
     assert_eq!(sum("buttonwood_chain_exits_total"), 7.0);
     assert_eq!(sum("buttonwood_chain_credits_total"), 7.0);
-    assert_eq!(sum(r#"buttonwood_chain_errors_total{code="INSUFFICIENT_BALANCE"}"#), 1.0);
+    // `withdraw` signs a refused id once more.
+    assert_eq!(sum(r#"buttonwood_chain_errors_total{code="INSUFFICIENT_BALANCE"}"#), 2.0);
     for series in [
         "buttonwood_chain_certification_seconds_sum",
         r#"buttonwood_checker_checks_total{result="attested"}"#,

@@ -41,16 +41,15 @@ async fn results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id()
     assert_eq!(outcome.expect_json()["unpaid_count"], 0);
     assert!(!read_column(&network, RESULTS, "status").contains(&"unpaid".to_owned()));
 
-    run_dry().expect_json();
+    assert_eq!(run_dry().expect_json()["unpaid_count"], 0);
     let [statuses, ids] =
         ["status", "transfer_id"].map(|name| read_column(&network, RESULTS, name));
-    let paid_count = statuses.iter().position(|status| status == "unpaid").unwrap();
-    let (paid_ids, unpaid_ids) = ids.split_at(paid_count);
-    assert!(paid_count > 0 && !unpaid_ids.iter().any(|id| paid_ids.contains(id)));
+    let paid_count = statuses.iter().position(|status| status == "unknown").unwrap();
+    assert!(paid_count > 0 && ids[paid_count..].iter().all(String::is_empty));
 }
 
 #[tokio::test]
-async fn an_interrupted_run_calls_no_row_unpaid_until_it_looks_them_up_again() {
+async fn an_interrupted_run_calls_no_row_unpaid_while_its_signings_are_valid() {
     let network = start_slow_network().await;
     let rows = [PayoutRow::from(network.build_output(1000, ClaimMode::Automatic)); SLOW_ROW_COUNT];
     let options = PayoutOptions::default();
@@ -70,7 +69,7 @@ async fn an_interrupted_run_calls_no_row_unpaid_until_it_looks_them_up_again() {
     let outcomes = payout.list_outcomes();
     let is_id_shared = outcomes[paid_count].transfer_id == outcomes[0].transfer_id;
     assert_eq!((unpaid_count, is_id_shared), (0, false));
-    assert_eq!(payout.count_rows(PaymentStatus::Unpaid), SLOW_ROW_COUNT - paid_count);
+    assert_eq!(payout.count_rows(PaymentStatus::Unknown), SLOW_ROW_COUNT - paid_count);
 }
 
 #[tokio::test]
@@ -127,4 +126,20 @@ async fn an_unnamed_payout_resumes_by_name_after_its_first_token_is_spent() {
     first_row.await.unwrap();
     let outcome = network.run("transfer --key bob.key --chain 0 --file a.csv --name default");
     assert_eq!(outcome.expect_json()["settled_count"], 2);
+}
+
+#[tokio::test]
+async fn a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute() {
+    let network = Network::start().await;
+    write_rows(&network, &[1]);
+    network.run(&format!("{PAYOUT} a.csv")).expect_json();
+    let funding = format!("transfer --key alice.key --chain 0 --to {}", network.bob.get_address());
+    network.run(&format!("{funding} --token {TOKEN} --amount 1000base")).expect_json();
+    let guards = list_guards(&network).await;
+    // Bob's run of the same file was killed before, or after, its last self-transfer.
+    for (guard_count, expected) in [(guards.len() - 1, "unpaid"), (guards.len(), "unknown")] {
+        copy_guards_to_bob(&network, &guards[..guard_count]).await;
+        network.run("transfer --key bob.key --chain 0 --file a.csv --dry-run").expect_json();
+        assert_eq!(read_column(&network, RESULTS, "status"), [expected]);
+    }
 }

@@ -365,9 +365,9 @@ async fn a_repeat_of_a_payout_that_paid_nothing_admits_no_mistyped_name() {
     network.run(&format!("{funding} --amount 900000000")).expect_json();
     run_payout("alice", "mar").expect_json();
     run_payout("alice", "may --repeat-of mar").expect_json();
-    // The naming marker, and then two name guards and two digest guards for each payout.
+    // The naming marker, and then for each payout two name guards, two digest guards and an expiry marker.
     let guards = list_guards(&network).await;
-    assert_eq!(guards.len(), 9);
+    assert_eq!(guards.len(), 11);
     copy_guards_to_bob(&network, &guards[..3]).await;
 
     run_payout("bob", "apr --repeat-of mar").expect_json();
@@ -375,7 +375,7 @@ async fn a_repeat_of_a_payout_that_paid_nothing_admits_no_mistyped_name() {
         run_payout("bob", name).expect_error(7, "PAYOUT_REPEATED", "under another name");
     }
     // As a successor of "may", "jun" would leave room for a second successor of "apr".
-    copy_guards_to_bob(&network, &guards[5..7]).await;
+    copy_guards_to_bob(&network, &guards[6..8]).await;
     run_payout("bob", "jun --repeat-of may").expect_error(2, "INVALID_ARGUMENT", "has paid no row");
     run_payout("bob", "mar --repeat-of mar").expect_error(2, "INVALID_ARGUMENT", "itself");
     let get_balance = || network.client.get_balance(ChainId(0), bob, TOKEN);

@@ -1,6 +1,7 @@
 //! The demo and the devnet, which must leave no process behind. Finds processes through `/proc`.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
@@ -162,4 +163,31 @@ fn check_interrupted_start(devnet: &Devnet) {
         assert_eq!(launcher.wait().unwrap().code(), exit_code);
         devnet.wait_for_exit("every process is gone", &processes);
     }
+}
+
+#[test]
+fn devnet_up_starts_the_nodes_if_the_supervisor_that_it_waits_for_exits() {
+    let devnet = Devnet(create_directory());
+    let first = devnet.run("devnet up --chains 2").expect_json();
+    let supervisor = Pid::from_raw(first["supervisor_pid"].as_i64().unwrap() as i32).unwrap();
+    // This is the state of the supervisor of a killed `up`, just before its exit.
+    kill_process(supervisor, Signal::STOP).unwrap();
+    wait_until("the nodes are gone", {
+        let mut nodes = Vec::new();
+        let devnet = &devnet;
+        move || {
+            for node in list_processes(&devnet.0.path().join(".devnet/nodes")) {
+                kill_process(node, Signal::KILL).ok();
+                nodes.push(node);
+            }
+            nodes.iter().all(has_exited)
+        }
+    });
+    let mut command = build_command(devnet.0.path(), "devnet up");
+    let mut launcher = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notices = BufReader::new(launcher.stderr.take().unwrap()).lines();
+    let notice = notices.next();
+    kill_process(supervisor, Signal::KILL).unwrap();
+    assert!(launcher.wait().unwrap().success(), "{notice:?}");
+    assert_eq!(devnet.list_processes().len(), DEVNET_NODE_COUNT + 1);
 }

@@ -160,6 +160,13 @@ async fn a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retir
     let error = client.get_network_info().await.unwrap_err();
     assert!(error.message.contains("is not signed by the operator's current key"), "{error}");
 
+    // A connection ends once the client learns that its certificate's operator key is retired.
+    let settings = ClientSettings { expected_network: Some(network), ..Default::default() };
+    let client = Client::connect(&urls[..1], settings).await.unwrap();
+    assert_eq!(client.get_registry().get_operator_key_index(), 0);
+    client.with_urls(&urls[1..]).unwrap().get_network_info().await.unwrap();
+    assert!(client.with_retry_policy(RetryPolicy::none()).get_network_info().await.is_err());
+
     // The command line knows of the rotation from the deployment's registry.
     fs::write(registry_file, registry_bytes).unwrap();
     for command in ["tls-certificates", "token list"] {

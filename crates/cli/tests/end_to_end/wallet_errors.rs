@@ -1,9 +1,10 @@
 //! What `transfer` and `claim` report and debit when a read fails, or only one output does.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use buttonwood_client::{Client, ClientSettings, ErrorCode, generate_transfer_id};
-use buttonwood_protocol::{Action, Amount, ChainId, ClaimMode, GroupId, list_replicas};
+use buttonwood_protocol::{Action, Amount, ChainId, ClaimMode, GroupId, Operation, list_replicas};
 use serde_json::json;
 
 use crate::guards::kill_group;
@@ -121,4 +122,28 @@ async fn a_position_without_a_proof_prevents_no_other_claim() {
     assert_eq!(report["claims"][1]["position"], "7");
     let balance = network.client.get_balance(ChainId(1), network.bob.get_address(), TOKEN).await;
     assert_eq!(balance, Ok(Amount(5)));
+}
+
+#[tokio::test]
+async fn an_id_that_was_refused_with_a_longer_lifetime_is_paid_once_the_wallet_is_funded() {
+    let network = Network::start().await;
+    let (Network { client, alice, bob, .. }, chain) = (&network, ChainId(0));
+    let (recipient, amount) = (alice.get_address(), Amount(5));
+    let ids = [generate_transfer_id(), generate_transfer_id()];
+    for transfer_id in ids {
+        let valid_until_ms =
+            client.compute_valid_until_ms(Duration::from_secs(1800)).await.unwrap();
+        let action = Action::Transfer { recipient, token: TOKEN, amount };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let other_client = Client::connect(&[network.get_url()], ClientSettings::default()).await;
+        let signed = bob.sign_operation(client.get_network_id(), operation);
+        let error = other_client.unwrap().submit(signed).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InsufficientBalance);
+    }
+    let funding = format!("{TRANSFER} --to {} --token {TOKEN} --amount 10base", bob.get_address());
+    network.run(&funding).expect_json();
+    let payment = format!("transfer --key bob.key --chain 0 --to {recipient} --token {TOKEN}");
+    network.run(&format!("{payment} --amount 5base --id {}", ids[0])).expect_json();
+    client.transfer(bob, chain, ids[1], recipient, TOKEN, amount).await.unwrap();
+    network.check_balances(0, 0).await;
 }

@@ -130,7 +130,7 @@ impl Payout {
     }
 
     /// Returns `false` if one of them conflicts.
-    async fn submit_guards(&self, guards: Vec<Guard>) -> Result<bool, ApiError> {
+    pub(super) async fn submit_guards(&self, guards: Vec<Guard>) -> Result<bool, ApiError> {
         let submissions = guards.into_iter().map(|(id, action)| self.submit_action(id, action));
         match try_join_all(submissions).await {
             Err(error) if is_conflict(&error) => Ok(false),

@@ -29,6 +29,7 @@
 //! A program that has no file builds each [`PayoutRow`] from an [`Output`].
 
 mod error;
+mod expiry_markers;
 mod file;
 mod guards;
 mod lookup;

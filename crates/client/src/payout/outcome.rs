@@ -11,9 +11,9 @@ use super::plan::{Batch, Plan};
 /// Ordered by progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PaymentStatus {
-    /// The source chain had no record of it at the look-up.
+    /// The source chain had no record of it at the look-up, and no earlier signing can execute.
     Unpaid,
-    /// It has not been looked up yet, or a run has started to pay since and has no receipt of it.
+    /// It has not been looked up yet, or it has no receipt and some run's signing may execute.
     Unknown,
     /// The sender is debited, and the credit is not confirmed.
     Sent,

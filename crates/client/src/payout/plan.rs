@@ -171,6 +171,12 @@ impl Plan {
         (TransferId(hash_parts("naming-marker-id", "", &Hash::default(), 0)), action)
     }
 
+    /// Returns the self-transfer that records that a signing of a row may expire in `period`.
+    pub fn build_expiry_marker(&self, period: u64, token: TokenId) -> Guard {
+        let id = hash_parts("expiry-marker-id", self.name.as_str(), &self.digest, period as usize);
+        (TransferId(id), Action::Transfer { recipient: self.sender, token, amount: Amount(1) })
+    }
+
     /// They conflict with those of other payments under `name`.
     pub fn build_name_guards(&self, name: &PayoutName) -> Vec<Guard> {
         let first_id = derive_first_guard_id(name.as_str());

@@ -47,7 +47,11 @@ impl Payout {
         // debited here and counted as unpaid.
         let balances = self.fetch_balances().await?;
         let start_time_ms = self.check_name().await?;
+        let mut absent_status = PaymentStatus::Unpaid;
         if start_time_ms.is_some() {
+            if self.may_have_valid_signings().await? {
+                absent_status = PaymentStatus::Unknown;
+            }
             self.look_up_batches().await?;
             self.look_up_credits().await;
         }
@@ -59,7 +63,7 @@ impl Payout {
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
         let position_guards =
             if paid_row_count == 0 { self.check_position().await? } else { Vec::new() };
-        self.outcomes.set_unpaid_status(0..self.plan.payments.len(), PaymentStatus::Unpaid);
+        self.outcomes.set_unpaid_status(0..self.plan.payments.len(), absent_status);
         Ok(PayoutRun { start_time_ms, paid_row_count, payout: self, balances, position_guards })
     }
 

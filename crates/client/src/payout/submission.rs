@@ -12,11 +12,16 @@ use parking_lot::Mutex;
 use tokio::task::coop::unconstrained;
 
 use super::Payout;
+use super::expiry_markers::MarkerResults;
 use super::plan::{Batch, MAX_BATCH_ROWS};
 
 const MAX_SUBMITTED_ROWS: usize = 10_000;
 /// The quota refills for all exits in flight within this time, so that none times out.
 const MAX_QUOTA_WAIT_SECONDS: u32 = 10;
+
+fn needs_later_signing(error: &ApiError) -> bool {
+    error.code == ErrorCode::Expired || error.find_refusal_time_ms().is_some()
+}
 
 impl Payout {
     /// Signs anew, so that the refusal of an earlier run does not cover this attempt.
@@ -48,11 +53,12 @@ impl Payout {
     ) -> Result<(), ApiError> {
         let (batches, exit_limit) = (&self.plan.batches, self.compute_exit_limit());
         let (first_error, sent_parts) = (&Mutex::new(None), &sent_parts);
+        let markers = &MarkerResults::default();
         let submit_batch = |index: usize| async move {
             let batch = &batches[index];
             let mut offset = self.outcomes.count_paid(batch);
             while offset < batch.range.len() && first_error.lock().is_none() {
-                match self.submit_part(batch, offset, exit_limit).await {
+                match self.submit_part(batch, offset, exit_limit, markers).await {
                     Ok(part) => {
                         offset += part.range.len();
                         if let Some(sender) = sent_parts
@@ -86,15 +92,26 @@ impl Payout {
         batch: &Batch,
         offset: usize,
         max_row_count: usize,
+        markers: &MarkerResults,
     ) -> Result<Batch, ApiError> {
         let part = batch.build_part(offset, max_row_count);
-        let error = match self.submit_action(part.transfer_id, self.plan.build_action(&part)).await
-        {
+        let mut is_first_signing = true;
+        let result = loop {
+            let submission =
+                async { self.client.submit(self.sign_part(&part, markers).await?).await };
+            match submission.await {
+                Err(error) if is_first_signing && needs_later_signing(&error) => {}
+                result => break result,
+            }
+            is_first_signing = false;
+        };
+        let error = match result {
             Ok(receipt) => return self.accept_part(batch, &part, &receipt).await.map(|()| part),
             Err(error) => error,
         };
-        // A run that saw another quota has paid a part of another size.
-        if error.code == ErrorCode::TransferIdConflict
+        // A run that saw another quota has paid a part of another size, or a concurrent one has
+        // left no balance for the marker.
+        if matches!(error.code, ErrorCode::TransferIdConflict | ErrorCode::InsufficientBalance)
             && let Some(executed_part) = self.look_up_part(batch, offset).await?
         {
             return Ok(executed_part);

@@ -39,7 +39,8 @@ async fn final_error_and_single_attempt_client_do_not_retry() {
     let single = client.with_retry_policy(RetryPolicy::none());
     for (client, code) in [(client, InsufficientBalance), (single, Overloaded)] {
         server.rewrite_next_reply(move |_| refuse_call(code));
-        assert_eq!(withdraw_once(&client, 0).await, Err(ApiError::new(code, "injected")));
+        let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+        assert_eq!(client.submit(signed).await, Err(ApiError::new(code, "injected")));
     }
 }
 
@@ -387,7 +388,8 @@ async fn refusal_after_an_unanswered_attempt_is_final() {
     for first_code in [Unavailable, Overloaded] {
         let mut codes = [first_code, InsufficientBalance].into_iter();
         server.rewrite_replies(move |_, _| refuse_call(codes.next().unwrap()));
-        let error = withdraw_once(&client, 0).await.unwrap_err();
+        let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+        let error = client.submit(signed).await.unwrap_err();
         assert_eq!((error.code, error.is_retriable()), (InsufficientBalance, false));
     }
 }
@@ -511,4 +513,55 @@ async fn at_most_16_rejected_large_claims_of_a_client_reach_a_chain_in_a_second(
         }
     }
     assert!(started_at.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn a_stream_stops_if_a_recovery_has_discarded_its_last_epoch() {
+    let chain = ChainId(0);
+    for recovered_height in 1..=3 {
+        // Both have the same genesis, and each its own history.
+        let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
+        let client = lost.connect().await.with_urls(&[&lost.address, &recovered.address]).unwrap();
+        let mut stream = client.subscribe_transfers(chain, TransferKind::Exits, Height(1));
+        for _ in 0..2 {
+            withdraw_once(&client, 0).await.unwrap();
+            stream.receive_epoch().await.unwrap();
+        }
+        recovered.lock_state().sends_heartbeats = true;
+        recovered.lock_chains().network.rotate_aggregator_key();
+        for _ in 0..recovered_height {
+            recovered.lock_chains().certify_epoch(chain, Vec::new(), Vec::new());
+        }
+        drop(lost);
+        let resumed = client.subscribe_transfers(chain, TransferKind::Exits, Height(3));
+        for mut stream in [resumed.with_previous_hash(stream.get_previous_hash()), stream] {
+            let result =
+                tokio::time::timeout(Duration::from_secs(90), stream.receive_epoch()).await;
+            let error = result.unwrap().unwrap_err();
+            assert!(!error.is_retriable() && error.message.contains("recovery"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_cached_policy_refuses_nothing_for_good() {
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let output = Output { claim_mode: ClaimMode::Automatic, ..build_output(1, 5) };
+    let check_output = || client.check_destinations(ChainId(0), [&output]);
+    let mut blocking = VersionedPolicy::default();
+    blocking.policy.blocked_sources.insert(ChainId(0));
+    server.rewrite_replies(move |_, _| Ok(ChainReply::GetClaimPolicy(blocking.clone())));
+    assert_eq!(check_output().await.unwrap_err().code, RefusedByPolicy);
+    server.rewrite_replies(|_, _| refuse_call(Unavailable));
+    assert_eq!(check_output().await.unwrap_err().code, Unavailable);
+}
+
+#[tokio::test]
+async fn a_later_client_signs_an_id_with_no_earlier_time() {
+    let (server, transfer_id) = (MockServer::start().await, generate_transfer_id());
+    let first_client = server.connect().await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let first_ms = first_client.choose_valid_until_ms(transfer_id).await.unwrap();
+    assert!(server.connect().await.choose_valid_until_ms(transfer_id).await.unwrap() >= first_ms);
 }

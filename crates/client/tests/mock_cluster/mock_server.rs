@@ -29,6 +29,8 @@ pub struct ServerState {
     /// Until the next fetch, the server knows this registry instead of the latest.
     pub stale_registry: Option<Arc<Registry>>,
     pub is_aggregator_down: bool,
+    /// Otherwise a poll waits for its first epoch.
+    pub sends_heartbeats: bool,
     pub registry_fetch_count: usize,
     pub registry_fetch_delay: Duration,
     pub public_addresses: BTreeMap<NodeId, String>,
@@ -64,6 +66,9 @@ impl Backend for MockBackend {
                 && poll.from_height > self.chains.lock().unwrap().get_height(chain)
             {
                 tokio::time::sleep(Duration::from_millis(2)).await;
+                if self.state.lock().unwrap().sends_heartbeats {
+                    break;
+                }
             }
             let reply = self.chains.lock().unwrap().answer_call(chain, call.request);
             match &mut self.state.lock().unwrap().rewrite {

@@ -59,14 +59,6 @@ impl Pool {
     }
 }
 
-fn build_recorded_error(code: ErrorCode, valid_until_ms: u64) -> ApiError {
-    let message = format!(
-        "the chain has refused this transfer id for good up to valid_until_ms={valid_until_ms}; to \
-         try again, sign it with a later time"
-    );
-    ApiError::new(code, message)
-}
-
 impl RefusalTable {
     /// Starts from the `stored` records at the checkpoint time `time_ms`.
     pub fn new(stored: Vec<Refusal>, time_ms: u64) -> Self {
@@ -87,7 +79,7 @@ impl RefusalTable {
     pub fn check_signing(&self, key: &OperationKey, valid_until_ms: u64) -> Result<(), ApiError> {
         match self.records.get(key) {
             Some(record) if valid_until_ms <= record.valid_until_ms => {
-                Err(build_recorded_error(record.code, record.valid_until_ms))
+                Err(ApiError::from_recorded_refusal(record.code, record.valid_until_ms))
             }
             _ => Ok(()),
         }
@@ -106,7 +98,7 @@ impl RefusalTable {
         match record.filter(|record| valid_until_ms <= record.valid_until_ms) {
             None => Ok(()),
             Some(record) if record.key == *key => {
-                Err(build_recorded_error(record.code, record.valid_until_ms))
+                Err(ApiError::from_recorded_refusal(record.code, record.valid_until_ms))
             }
             Some(record) => {
                 let message = format!(

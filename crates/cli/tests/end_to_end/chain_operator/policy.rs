@@ -3,13 +3,14 @@
 use buttonwood_client::{
     ClaimWait, ErrorCode, OutputStatus, PolicyHold, TransferQuery, TransferStatus,
 };
-use buttonwood_protocol::{ChainId, ClaimMode, NodeId, OperationReceipt, VersionedPolicy};
+use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId, OperationReceipt, VersionedPolicy};
 use buttonwood_replication::Role;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::{Payments, get_replica};
-use crate::harness::{Network, TIMEOUT, TOKEN, withdraw_unchecked};
+use crate::guards::kill_group;
+use crate::harness::{Network, TIMEOUT, TOKEN, wait_until, withdraw_unchecked};
 use crate::three_chains::build_output;
 
 const SET: &str = "policy set --chain 1 --key alice.key";
@@ -84,7 +85,10 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     let expected = network.run(&block).expect_json();
     assert_eq!(network.run(&block).expect_json(), expected);
     assert_eq!((&expected["version"], &expected["blocked_sources"]), (&json!(3), &json!([0])));
-    for stale in [first, VersionedPolicy { version: 3, ..VersionedPolicy::default() }] {
+    client.set_claim_policy(&network.alice, ChainId(1), first.clone()).await.unwrap();
+    assert_eq!(network.run("policy show --chain 1").expect_json(), expected);
+    for version in 1..=3 {
+        let stale = VersionedPolicy { version, ..VersionedPolicy::default() };
         let error = client.set_claim_policy(&network.alice, ChainId(1), stale).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidArgument);
     }
@@ -99,6 +103,7 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     }
     let sequencer = client.get_replica_status(ChainId(1), None).await.unwrap().node;
     network.cluster.kill_node(sequencer).unwrap();
+    client.set_claim_policy(&network.alice, ChainId(1), first).await.unwrap();
     assert_eq!(network.run("policy show --chain 1").expect_json(), expected);
     let blocked = withdraw_held(&network, 11, PolicyHold::BlockedSource(ChainId(0))).await;
     let error = client.claim_output(&blocked, 0).await.unwrap_err();
@@ -110,4 +115,20 @@ async fn policy_needs_the_authority_survives_restarts_and_releases_held_exits() 
     }
     let paid = payments.stop().await + 3 + 7 + 11;
     network.check_balances(paid, paid).await;
+}
+
+#[tokio::test]
+async fn a_change_that_needs_no_complete_token_list_works_without_the_aggregator() {
+    let network = Network::start().await;
+    network.run(&format!("{SET} --accept {TOKEN}")).expect_json();
+    kill_group(&network, GroupId::Aggregator);
+    let report = network.run(&format!("{SET} --refuse {TOKEN} --minimum {TOKEN}=5base"));
+    assert_eq!(report.expect_json()["accepted_tokens"], json!([]));
+    for (command, field) in [("token list", "tokens"), ("policy show --chain 0", "accepted_tokens")]
+    {
+        wait_until("the command prints the known tokens", || {
+            let outcome = network.run(&format!("{command} --timeout-seconds 5"));
+            outcome.expect_error(4, "UNAVAILABLE", "")[field].is_array()
+        });
+    }
 }

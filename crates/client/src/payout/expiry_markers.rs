@@ -1,0 +1,90 @@
+//! Records on the source chain until when a payout's signed operations can execute.
+//!
+//! Checkpoint time is divided into periods. A run sends a row's signing only after the *expiry
+//! marker* of the period in which it expires has executed: a self-transfer whose id derives from
+//! the payout and that period. So a look-up on any machine can tell that no signing is still valid.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{Operation, SignedOperation};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::Payout;
+use super::plan::Batch;
+use crate::DEFAULT_OPERATION_LIFETIME;
+
+/// A change hides the markers of runs in flight.
+const PERIOD_MS: u64 = 120_000;
+/// With the rest of its period, this is at most [`DEFAULT_OPERATION_LIFETIME`].
+const ROW_LIFETIME: Duration = Duration::from_secs(180);
+/// Far above a signing's lifetime plus the lag of a header's timestamp.
+const LOOKAHEAD_PERIOD_COUNT: u64 = 30;
+
+/// By period, the result of a run's one submission of that marker.
+pub(super) type MarkerResults = Mutex<BTreeMap<u64, Arc<OnceCell<Result<(), ApiError>>>>>;
+
+/// Returns the periods of the signings that an epoch with `timestamp_ms` can execute.
+fn list_open_periods(timestamp_ms: u64) -> RangeInclusive<u64> {
+    let first_period = timestamp_ms / PERIOD_MS;
+    first_period..=first_period + LOOKAHEAD_PERIOD_COUNT
+}
+
+impl Payout {
+    /// Signs `part` anew, and returns once the marker of that signing has executed.
+    pub(super) async fn sign_part(
+        &self,
+        part: &Batch,
+        markers: &MarkerResults,
+    ) -> Result<SignedOperation, ApiError> {
+        let (Self { client, plan, .. }, transfer_id) = (self, part.transfer_id);
+        let default_ms = client.compute_valid_until_ms(ROW_LIFETIME).await?;
+        let max_ms = client.compute_valid_until_ms(2 * DEFAULT_OPERATION_LIFETIME).await?;
+        let valid_until_ms =
+            client.signing_times.lock().choose_next_ms(transfer_id, default_ms).min(max_ms);
+        let period = valid_until_ms / PERIOD_MS;
+        // After a conflict, a concurrent run has recorded it with another token.
+        let submit_marker = || async {
+            let marker = plan.build_expiry_marker(period, plan.payments[part.range.start].token);
+            Box::pin(self.submit_guards(vec![marker])).await.map(drop)
+        };
+        let result = markers.lock().entry(period).or_default().clone();
+        result.get_or_init(submit_marker).await.clone()?;
+        let (chain, action) = (plan.source, plan.build_action(part));
+        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        Ok(self.wallet.sign_operation(client.get_network_id(), operation))
+    }
+
+    /// If this returns `false`, each signing that was sent before the call is in a committed epoch,
+    /// or never executes.
+    pub(super) async fn may_have_valid_signings(&self) -> Result<bool, ApiError> {
+        let Self { client, plan, .. } = self;
+        let (sender, token) = (self.wallet.get_address(), plan.payments[0].token);
+        // Unlike the latest committed epoch, this one is certified even if the chain is paused.
+        let height = client.get_balances(plan.source, &[sender], Some(token)).await?.height;
+        let certificate = client.get_certificate(plan.source, Some(height)).await?;
+        let periods = list_open_periods(certificate.header.timestamp_ms);
+        self.has_any_executed(periods.map(|it| plan.build_expiry_marker(it, token).0).collect())
+            .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_marker_counts_while_its_signing_is_valid_and_not_after_the_default_lifetime() {
+        for signed_at_ms in (0..2 * PERIOD_MS).step_by(500).flat_map(|time| [time, time + 499]) {
+            let add_duration = |duration: Duration| signed_at_ms + duration.as_millis() as u64;
+            let period = add_duration(ROW_LIFETIME) / PERIOD_MS;
+            let is_open = [Duration::ZERO, ROW_LIFETIME, DEFAULT_OPERATION_LIFETIME]
+                .map(|age| list_open_periods(add_duration(age)).contains(&period));
+            assert_eq!(is_open, [true, true, false], "signed at {signed_at_ms}");
+        }
+    }
+}
