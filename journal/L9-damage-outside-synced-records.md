@@ -23,10 +23,10 @@ instead of 120 ms, which gave 392 ms. A pool that suddenly slows down gets its d
 **Still open.** These are rollbacks of one replica, as before:
 
 - Damage in the last batch, or a read error there that outlasts the retries while writes succeed.
-- Damage in the first batch of the oldest segment, unless it is segment 0, loses the rest of that segment, because no salt is known yet.
 - Segments of earlier releases end at their first corrupt record.
 
-The aggregator uses the same log. No script was run on it.
+The aggregator uses the same log. `storage/log_faults.py` passed on it once for each of an unreadable unused sector, a garbled block, flipped bits and a
+transient read error. The failed sync was run only on a chain.
 
 **Why the checks missed it.** The simulated disk had no read errors, no failed syncs and no mode without direct IO, and a power loss changed only unsynced
 bytes. A corrupt log counted as a lost disk, of which a group had one at a time. The disk now has read errors and that mode. The log's tests use them;
@@ -34,5 +34,22 @@ the seeded runs do not.
 
 **Tests.** Six in `replication/src/log/tests.rs`, from `a_write_that_garbles_its_blocks_loses_no_synced_entry` on.
 
-**Still open.** A later tester showed that damage to the first batch of the oldest segment loses that segment (`storage/first_batch_discards_segment.py`), because no earlier batch gives the salt.
-The expected failure is `the_batches_after_a_corrupt_one_are_recovered_from_a_later_oldest_segment`. Keeping the salt outside the segment has not been tried.
+## The first batch of the oldest segment
+
+A later tester, a model, showed that damage there lost the segment (`storage/first_batch_discards_segment.py`), because no earlier batch gave the salt.
+A start now saves the salt in `log.salt`, before its first write. The file is beside `log/`, because the aggregator takes an empty `log/` for a lost log.
+The batches override the file, so only damage to both loses the segment. The scan does not read the file.
+
+Tests: `the_batches_after_a_corrupt_one_are_recovered_from_a_later_oldest_segment` and `a_start_restores_a_corrupt_salt_file_from_the_batches`.
+
+## Different gaps on all replicas
+
+A replica with a gap asked for a state, and a rebuilding peer refused, so three such replicas waited for each other. A start now keeps every run of entries.
+A peer that has no state to send sends the run that ends with the requested entry, which is safe because logs that share an entry agree on all earlier ones.
+The replica prepends it, continues with its own runs, and repeats that until its log reaches a state. No segment is recycled meanwhile.
+
+The first attempt failed before a group's first flush, when a gap cannot be told from deleted tables. A peer whose log is complete now also offers the empty state.
+
+Each step rewrites the log. A write that is damaged on every replica that had it is still lost: the group waits, and needs a backup.
+
+Test: `three_replicas_with_different_corrupt_entries_fill_each_others_gaps`.

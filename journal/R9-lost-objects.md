@@ -10,8 +10,11 @@ read, the S3 client asks for the object's size.
 
 **Cost.** Each replica downloads up to 128 KiB of each object in each sweep, and at least one more page with each probe. A failed read costs a `HEAD`.
 
-**Still open.** An altered page before the last is found only by chance, or by a read. A sweep starts at a random object after each restart. A restore
-still checks only the first page of an object that the store has. None of these gives a wrong answer, because every read is verified.
+**Still open.** An altered page before the last is found only by chance, or by a read. A sweep starts at a random object after each restart.
+Neither gives a wrong answer, because every read is verified. A sweep of whole objects would download all history three times a week.
+
+**Restores** checked only the first page of an object that the store had. Each restored replica now downloads all of it
+(`a_restore_reports_an_object_that_is_altered_after_its_first_page`).
 
 **Tests.** `a_small_lost_object_among_large_ones_is_reported_without_a_read`, and one more assertion in
 `objects_are_create_only_and_a_credential_covers_one_prefix`.

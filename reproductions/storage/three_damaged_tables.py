@@ -1,7 +1,10 @@
 """REP-6: each of a chain's replicas has one flipped bit in a different part of its tables, and all must be repaired.
 
 A replica whose start needs its corrupt block exits, and is restarted once. With --control only two replicas have one.
+With --delete the table is deleted instead, which its parity cannot restore.
 """
+
+import sys
 
 from harness import IS_CONTROL, Cluster, Load, flip_bit, log, poll_until, run_test, wait_until
 
@@ -19,6 +22,8 @@ def test_three_damaged_tables():
         for index, node in enumerate(damaged_replicas):
             path = max(node.data_directory.glob("state/*/tables/tables/*"), key=lambda it: it.stat().st_size)
             flip_bit(path, path.stat().st_size * (index + 1) // 5)
+            if "--delete" in sys.argv:
+                path.unlink()
         for node in replicas:
             node.start()
 
