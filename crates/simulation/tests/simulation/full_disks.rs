@@ -74,6 +74,10 @@ fn a_chain_that_fills_a_followers_disk_is_refused_until_space_is_freed() {
     assert!(read_disk_problem(&mut cluster, SOURCE).is_some());
     assert!(read_certified_height(&mut cluster, SOURCE) > height, "empty epochs continue");
 
+    cluster.restart_machine(cluster.get_machine(filler));
+    set_available_bytes(&mut cluster, filler, DISK_BYTES / 20);
+    assert!(read_disk_problem(&mut cluster, SOURCE).is_some(), "a restart renewed the allowance");
+
     set_available_bytes(&mut cluster, filler, DISK_BYTES / 2);
     assert_eq!(read_disk_problem(&mut cluster, SOURCE), None);
     cluster.run_as_operator(
@@ -131,21 +135,4 @@ fn a_source_that_fills_its_destinations_disk_stops_only_its_own_claims() {
 
     set_available_bytes(&mut cluster, replica, DISK_BYTES / 2);
     assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 12_000);
-}
-
-#[test]
-fn a_restart_does_not_renew_a_replicas_allowance() {
-    let mut cluster = start_cluster();
-    let filler = find_follower(&mut cluster, SOURCE);
-    set_available_bytes(&mut cluster, filler, DISK_BYTES / 20);
-    // One call exceeds the allowance by more than the obsolete files that a start deletes.
-    cluster.run_as_operator("filling the disk", |client| async move {
-        let withdrawals = (0..20).map(|_| sign_withdrawal(&client, 1_000, ClaimMode::Manual));
-        client.submit_operations(withdrawals.collect()).await
-    });
-    cluster.simulation.run_for(10 * SECOND);
-    assert!(read_disk_problem(&mut cluster, SOURCE).is_some());
-    cluster.restart_machine(cluster.get_machine(filler));
-    cluster.simulation.run_for(20 * SECOND);
-    assert!(read_disk_problem(&mut cluster, SOURCE).is_some(), "the chain has resumed");
 }
