@@ -171,17 +171,33 @@ async fn replace_host(
     new_host: &str,
     addresses: &HostAddresses,
 ) -> Result<Value, Failure> {
-    let deployment = open_deployment(root).await?;
-    // An interrupted command may have renamed the host.
-    let nodes = deployment.list_host_nodes(old_host).unwrap_or_default();
+    let mut deployment = open_deployment(root).await?;
     let operator = Operator::new(&deployment)?;
-    let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node)));
-    let (probes, floors) = tokio::join!(probes, operator.find_incarnation_floors(&nodes));
-    let floors = floors.map_err(Failure::from_admin_error)?;
-    let is_old_host_running = probes.iter().any(Result::is_ok);
-    let deployment = deployment
-        .replace_host_with_floors(old_host, new_host, addresses, &floors)
-        .map_err(Failure::from_admin_error)?;
+    let is_repeat = operator.has_replaced_host(old_host, new_host, addresses).await;
+    let (is_old_host_running, floors) = if is_repeat {
+        print_notice(&format!(
+            "{old_host} has been replaced already, so its bundle is unchanged; for new keys, stop \
+             {new_host} and replace it"
+        ));
+        let is_running = operator.probe_predecessors(&deployment.list_host_nodes(new_host)?).await;
+        (is_running.map_err(Failure::from_admin_error)?, Default::default())
+    } else {
+        let nodes = deployment.list_host_nodes(old_host).map_err(Failure::from_admin_error)?;
+        let probes = join_all(nodes.iter().map(|node| operator.probe_node(*node)));
+        // In sequence, because a node keeps only one of the operator's connections for pulls.
+        let find_floors = async {
+            operator.check_replacement_keys(&nodes).await?;
+            operator.find_incarnation_floors(&nodes).await
+        };
+        let (probes, floors) = tokio::join!(probes, find_floors);
+        (probes.iter().any(Result::is_ok), floors.map_err(Failure::from_admin_error)?)
+    };
+    // After its rename, an interrupted command may still have to enroll the host.
+    if !is_repeat || old_host != new_host {
+        deployment = deployment
+            .replace_host_with_floors(old_host, new_host, addresses, &floors)
+            .map_err(Failure::from_admin_error)?;
+    }
     let nodes = deployment.list_host_nodes(new_host)?;
     let stranded =
         Vec::from_iter(deployment.list_stranded_replicas(new_host).iter().map(NodeId::to_string));
@@ -190,6 +206,7 @@ async fn replace_host(
         "bundle": deployment.get_bundle_directory(new_host).display().to_string(),
         "node_count": nodes.len(),
         "gateways": deployment.list_gateway_urls(),
+        "is_repeat": is_repeat,
         "is_old_host_running": is_old_host_running,
         "stranded_replicas": stranded,
     });

@@ -165,8 +165,11 @@ impl Operator {
     /// Opens and closes a TCP connection to the node's public address, or else to its only one.
     pub async fn probe_node(&self, node: NodeId) -> Result<(), String> {
         let record = self.deployment.get_record(node).map_err(|error| error.to_string())?.record;
-        let address = record.public_address.unwrap_or(record.address);
-        match tokio::time::timeout(CALL_TIMEOUT, self.endpoint.get_host().connect(&address)).await {
+        self.probe_address(&record.public_address.unwrap_or(record.address)).await
+    }
+
+    pub(crate) async fn probe_address(&self, address: &str) -> Result<(), String> {
+        match tokio::time::timeout(CALL_TIMEOUT, self.endpoint.get_host().connect(address)).await {
             Ok(socket) => socket.map(drop).map_err(|error| format!("{address}: {error}")),
             Err(_) => Err(format!("{address}: no connection within {CALL_TIMEOUT:?}")),
         }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::{NodeId, NodeRecord, SecretKey, SignedNodeRecord};
+use futures::future::join_all;
 use rayon::prelude::*;
 
 use crate::addresses::{join_port, parse_port, remove_port};
@@ -18,15 +19,63 @@ use crate::layout;
 use crate::placement::{Placement, PlacementEditor};
 use crate::predecessors::read_former_addresses;
 use crate::topology::check_name;
-use crate::{Deployment, DeploymentError, HostAddresses, NodeAddresses, NodeConfig};
+use crate::{Deployment, DeploymentError, HostAddresses, NodeAddresses, NodeConfig, Operator};
 
 /// In a bundle. Has a file `NODE.INCARNATION` for each replica that a member ran at a former address
 /// of the host.
 const STRANDED_DIRECTORY: &str = "stranded";
+/// In a bundle. Has the addresses with which the host was last replaced, which identify a repeated command.
+const REPLACEMENT_FILE: &str = "last-replacement";
 
 /// Returns whether the node of `record` is reached at the host name or IP address `host`.
 pub(crate) fn is_at_host(record: &NodeRecord, host: &str) -> bool {
     remove_port(&record.address).eq_ignore_ascii_case(remove_port(&join_port(host, 0)))
+}
+
+fn format_addresses(
+    HostAddresses { address, public_address, listen_address }: &HostAddresses,
+) -> String {
+    let public_address = public_address.as_ref().unwrap_or(address);
+    let listen_address = listen_address.map_or_else(String::new, |address| address.to_string());
+    format!("address={address}\npublic_address={public_address}\nlisten_address={listen_address}\n")
+}
+
+impl Operator {
+    /// Returns whether `old_host` has been replaced with these arguments, so that new credentials would only
+    /// shut out its replacement. Under the same name, that is so only once the replacement runs.
+    pub async fn has_replaced_host(
+        &self,
+        old_host: &str,
+        new_host: &str,
+        addresses: &HostAddresses,
+    ) -> bool {
+        if old_host != new_host {
+            return self.deployment.has_renamed_host(old_host, new_host, addresses);
+        }
+        let path = self.deployment.get_bundle_directory(new_host).join(REPLACEMENT_FILE);
+        let nodes = self.deployment.list_host_nodes(new_host).unwrap_or_default();
+        let replies = join_all(nodes.into_iter().map(|node| self.fetch_held_keys(node)));
+        fs::read_to_string(path).is_ok_and(|text| text == format_addresses(addresses))
+            && replies.await.iter().any(Option::is_some)
+    }
+
+    /// Returns whether a process that one of `nodes` has replaced accepts connections, at a former address
+    /// or at the present one.
+    pub async fn probe_predecessors(&self, nodes: &[NodeId]) -> Result<bool, DeploymentError> {
+        let path = self.deployment.get_root().join(layout::FORMER_ADDRESSES_FILE);
+        let mut addresses = read_former_addresses(&path, self.deployment.get_network_id())?;
+        addresses.retain(|(node, _)| nodes.contains(node));
+        let mut present_addresses = BTreeSet::new();
+        for &node in nodes {
+            present_addresses.insert((node, self.deployment.get_record(node)?.record.address));
+        }
+        let probes = addresses.union(&present_addresses).map(async |entry @ (node, address)| {
+            self.probe_address(address).await.is_ok()
+                && !(present_addresses.contains(entry)
+                    && self.fetch_held_keys(*node).await.is_some())
+        });
+        Ok(join_all(probes).await.contains(&true))
+    }
 }
 
 impl Deployment {
@@ -95,6 +144,8 @@ impl Deployment {
         self.write_prometheus_targets()?;
         let old_directory = self.get_bundle_directory(old_host);
         remove_path(&old_directory.join(layout::REMOVED_CONFIG_FILE))?;
+        let text = format_addresses(addresses);
+        replace_file(&old_directory.join(REPLACEMENT_FILE), text.as_bytes(), PUBLIC_MODE)?;
         fs::rename(&old_directory, &new_directory).with_path("rename", &old_directory)?;
         sync_parent_directory(&new_directory)
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::GetRegistry;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    ChainId, ChainRecord, NodeId, Registry, RegistryEntry, RegistryError, RegistryVersion,
+    ChainId, ChainRecord, NodeId, Registry, RegistryChange, RegistryEntry, RegistryError,
+    RegistryVersion,
 };
 use buttonwood_runtime::SharedFetch;
 use buttonwood_transport::Endpoint;
@@ -33,9 +34,17 @@ struct Shared {
     fetches: SharedFetch<bool>,
 }
 
+fn set_operator_keys(endpoint: &Endpoint, registry: &Registry) {
+    endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
+    let updates = registry.get_entries_after(RegistryVersion(0)).iter().map(|entry| &entry.update);
+    let rotations =
+        updates.filter(|it| matches!(it.change, RegistryChange::RotateOperatorKey { .. }));
+    endpoint.set_key_rotations(rotations.cloned().collect());
+}
+
 impl RegistryCache {
     pub fn new(registry: Registry, endpoint: Endpoint, aggregator: AggregatorClient) -> Self {
-        endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
+        set_operator_keys(&endpoint, &registry);
         let registry = watch::Sender::new(Arc::new(registry));
         let fetches = SharedFetch::new(match endpoint.get_node_id() {
             NodeId::Gateway(_) => MIN_GATEWAY_FETCH_INTERVAL,
@@ -60,10 +69,7 @@ impl RegistryCache {
             let version = registry.get_version();
             if entries.last().is_some_and(|entry| entry.update.version > version) {
                 result = Arc::make_mut(registry).apply_later_entries(entries);
-                self.0.endpoint.set_operator_key(
-                    registry.get_operator_key(),
-                    registry.get_operator_key_index(),
-                );
+                set_operator_keys(&self.0.endpoint, registry);
             }
             registry.get_version() > version
         });

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use buttonwood_node::NodeContext;
-use buttonwood_protocol::{NetworkId, NodeId, RegistryChange, RegistryVersion};
+use buttonwood_protocol::{NetworkId, NodeId};
 
 use crate::ConfigError;
 use crate::files::FORMER_ADDRESSES;
@@ -45,14 +45,7 @@ pub(crate) fn start_fencing(context: &NodeContext, addresses: &FormerAddresses) 
 
 async fn fence_address(context: NodeContext, address: String) {
     loop {
-        let registry = context.registry.get();
-        let updates =
-            registry.get_entries_after(RegistryVersion(0)).iter().map(|entry| &entry.update);
-        let key_rotations = Vec::from_iter(
-            updates
-                .filter(|update| matches!(update.change, RegistryChange::RotateOperatorKey { .. }))
-                .cloned(),
-        );
+        let key_rotations = context.endpoint.get_key_rotations();
         let interval = match context.endpoint.fence_predecessor(&address, &key_rotations).await {
             true => FENCED_RETRY_INTERVAL,
             false if context.endpoint.get_node_id().get_chain().is_some() => CHAIN_RETRY_INTERVAL,

@@ -7,10 +7,11 @@
 //! A refused handshake has one further frame in two cases:
 //!
 //! - After [`Refusal::OldIncarnation`], the server sends the later record.
-//! - After [`Refusal::InvalidSignature`], a client that has replaced the server sends the rotations
-//!   of the operator's key, which the server may have missed.
+//! - After [`Refusal::InvalidSignature`], the client sends the rotations of the operator's key, which
+//!   the server may have missed or lost. The server then adopts that client's record.
 
 use std::io;
+use std::sync::Arc;
 
 use buttonwood_protocol::{NodeId, RegistryChange, RegistryUpdate, SignedNodeRecord};
 
@@ -22,7 +23,7 @@ use crate::tls::TlsStream;
 /// No service has this id, so the handshake opens no connection.
 const NO_SERVICE_ID: u8 = 0;
 /// This many fit in a handshake frame.
-const MAX_KEY_ROTATIONS: usize = 16;
+pub(super) const MAX_KEY_ROTATIONS: usize = 16;
 
 impl Endpoint {
     /// Fails if this endpoint knows a later incarnation of its own node.
@@ -30,16 +31,21 @@ impl Endpoint {
         self.0.directory.check_incarnation(&self.0.record.record)
     }
 
+    /// Sets the rotations of the operator's key, oldest first, that a server gets if it lacks one.
+    pub fn set_key_rotations(&self, key_rotations: Arc<[RegistryUpdate]>) {
+        *self.0.key_rotations.lock() = key_rotations;
+    }
+
+    pub fn get_key_rotations(&self) -> Arc<[RegistryUpdate]> {
+        self.0.key_rotations.lock().clone()
+    }
+
     /// Shows this node's record to an earlier incarnation at `address`. `key_rotations` are those of the
     /// operator's key, oldest first. Returns whether that process confirms that it is fenced.
     pub async fn fence_predecessor(&self, address: &str, key_rotations: &[RegistryUpdate]) -> bool {
         let exchange = Box::pin(async {
-            let (hello, mut stream, _) =
-                self.exchange_hellos(address, self.0.node, NO_SERVICE_ID).await?;
-            if let Ok(Err(Refusal::InvalidSignature { .. })) = hello {
-                let first_index = key_rotations.len().saturating_sub(MAX_KEY_ROTATIONS);
-                write_hello(&mut stream, &&key_rotations[first_index..]).await?;
-            }
+            let (hello, ..) =
+                self.exchange_hellos(address, self.0.node, NO_SERVICE_ID, key_rotations).await?;
             Ok(matches!(hello, Ok(Err(Refusal::OldIncarnation { .. }))))
         });
         limit_handshake_time(exchange).await.unwrap_or(false)
@@ -56,7 +62,9 @@ impl Endpoint {
             (Refusal::OldIncarnation { node, .. }, _) => {
                 write_hello(stream, &self.0.directory.get_record(*node)).await?;
             }
-            (Refusal::InvalidSignature { node }, Some(client)) if *node == self.0.node => {
+            (Refusal::InvalidSignature { node }, Some(client))
+                if ![*node, self.0.node].contains(&NodeId::Operator) =>
+            {
                 let key_rotations: Vec<_> = read_hello(stream).await?.unwrap_or_default();
                 self.adopt_record(client, &key_rotations);
             }

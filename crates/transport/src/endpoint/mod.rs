@@ -10,7 +10,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{NetworkId, NodeId, NodeRecord, PublicKey, SecretKey, SignedNodeRecord};
+use buttonwood_protocol::{
+    NetworkId, NodeId, NodeRecord, PublicKey, RegistryUpdate, SecretKey, SignedNodeRecord,
+};
 use buttonwood_runtime::Host;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -40,6 +42,7 @@ struct Shared {
     record: SignedNodeRecord,
     /// With its index among the operator's keys.
     operator_key: watch::Sender<(PublicKey, usize)>,
+    key_rotations: Mutex<Arc<[RegistryUpdate]>>,
     services: Mutex<BTreeMap<u8, Registration>>,
     connections: Arc<ConnectionTable>,
     listeners: Mutex<JoinSet<()>>,
@@ -66,6 +69,7 @@ impl Endpoint {
             directory,
             record,
             operator_key: watch::Sender::new((operator_key, 0)),
+            key_rotations: Mutex::default(),
             services: Mutex::default(),
             connections,
             listeners: Mutex::default(),

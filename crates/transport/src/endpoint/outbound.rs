@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use buttonwood_protocol::{NodeId, PublicKey};
+use buttonwood_protocol::{NodeId, PublicKey, RegistryUpdate};
 
+use super::fencing::MAX_KEY_ROTATIONS;
 use super::{Endpoint, limit_handshake_time};
 use crate::connection::Connection;
 use crate::connection_table::Direction;
@@ -33,6 +34,7 @@ impl Endpoint {
         address: &str,
         server: NodeId,
         service_id: u8,
+        key_rotations: &[RegistryUpdate],
     ) -> io::Result<(Result<ServerHello, Refusal>, TlsStream, PublicKey)> {
         let socket = self.0.host.connect(address).await?;
         let (mut stream, tls_key) = self.0.tls.connect(socket).await?;
@@ -41,6 +43,10 @@ impl Endpoint {
         let hello = read_hello(&mut stream).await?;
         if let Ok(Err(Refusal::OldIncarnation { .. })) = hello {
             self.receive_later_record(&mut stream).await;
+        } else if let Ok(Err(Refusal::InvalidSignature { .. })) = hello {
+            let first_index = key_rotations.len().saturating_sub(MAX_KEY_ROTATIONS);
+            // The refusal is the result, also if the server has closed the connection.
+            _ = write_hello(&mut stream, &&key_rotations[first_index..]).await;
         }
         Ok((hello, stream, tls_key))
     }
@@ -54,8 +60,9 @@ impl Endpoint {
         let node = queue.peer;
         let address =
             self.0.directory.get_address(node).ok_or(TransportError::UnknownNode { node })?;
+        let key_rotations = self.get_key_rotations();
         // Boxed, so that the handshake's state does not stay in the connection's task.
-        let exchange = Box::pin(self.exchange_hellos(&address, node, service_id));
+        let exchange = Box::pin(self.exchange_hellos(&address, node, service_id, &key_rotations));
         let (hello, stream, tls_key) = limit_handshake_time(exchange)
             .await
             .map_err(|error| TransportError::Connect { node, address, cause: error.to_string() })?;

@@ -51,3 +51,25 @@ async fn record_of_a_later_operator_key_fences_only_with_a_valid_rotation() {
     let fence = async { while !new_server.fence_predecessor(&address, &genuine).await {} };
     tokio::time::timeout(LONG_TIMEOUT, fence).await.unwrap();
 }
+
+#[tokio::test]
+async fn server_without_a_rotation_accepts_a_client_that_has_shown_it() {
+    let (mut network, _, server) = start_pair().await;
+    serve_echo(&server);
+    let retired_key = std::mem::replace(&mut network.operator_key, SecretKey::from_seed([1; 32]));
+    let client = network.start_endpoints(&[CLIENT]).await.remove(0);
+    client.get_directory().insert_record(server.get_record());
+    let set_rotation = |signing_key| {
+        let change =
+            RegistryChange::RotateOperatorKey { key: network.operator_key.get_public_key() };
+        let update = RegistryUpdate::sign(RegistryVersion(1), change, network.network, signing_key);
+        client.set_key_rotations([update].into());
+    };
+    set_rotation(&network.operator_key);
+    for _ in 0..10 {
+        call_once(&client, SERVER).await.unwrap_err();
+    }
+    set_rotation(&retired_key);
+    let call = async { while call_once(&client, SERVER).await.is_err() {} };
+    tokio::time::timeout(LONG_TIMEOUT, call).await.unwrap();
+}
