@@ -5,3 +5,6 @@
 If no node answers, `replace-host` skips incarnations, as [the fix of L10](L10-reused-incarnation.md) describes. Two copies that both did so issued the same one, the replicas refused
 the second process, and `accept-loss` timed out. The margin now rises every 10 minutes, so only commands within one interval collide. A random margin was rejected, because the later
 replacement would get the lower incarnation half of the time.
+
+A second look found no further fix. Two copies that reach no node share only their clocks, and an operator key has 1,000,000 incarnations, so an interval of one minute would use them
+up in two years. The collision loses nothing: the replicas refuse the second process and log why.

@@ -17,3 +17,6 @@ Files without the key pass if the running nodes confirm that they lack it too. O
 
 **Regression.** Revoking a dead host's checker key blocked `deploy apply` and the controller (`placement/revoked_key_blocks_repairs.py`, by a second tester, a model).
 An unreachable checker now passes if the checkers whose files have their keys meet the attestation threshold. An older copy can thus drop that checker's key.
+
+**`replace-host`** had no such check (`placement/stale_replace_host_lacks_key.py`, which runs in CI). It now refuses a bundle without a current key that a running node holds.
+It cannot see that for a dead checker, whose key no other node holds, nor while no aggregator replica answers.

@@ -13,5 +13,10 @@
 **Cost.** With two aggregator hosts dead, which looks the same as that partition, no stateless node is rebuilt. Nothing settles then anyway.
 `the_controller_leaves_a_group_alone_while_a_second_replica_is_down` required such a rebuild, and now requires that no record changes.
 
-**Still open**, without an attempt: `repeated_replace_host.py` and `repeated_replace_host_same_name.py`. A repeat should probe the host's former
-addresses, and change nothing if its nodes answer with their current credentials at the requested addresses.
+## A repeated `replace-host`
+
+`repeated_replace_host.py`: after its rename, the repeat probed no node, took the old host for dead and sent the records that fence it. It now probes the former addresses.
+`repeated_replace_host_same_name.py`: the repeat issued new credentials, and the next operator command fenced the running replacement. The bundle now records the
+command's addresses, and a repeat changes nothing while a node answers with its current credential. Both scripts failed before, and run in CI.
+
+A refusal was rejected, because a script that retries would then fail after a success. The cost: new keys for a running replacement at its own address need a stop or a new name.

@@ -32,9 +32,8 @@ in each interval. A healthy disk is checked every 30 s, or sooner if it could be
 
 ## Limits
 
-- The baseline is in memory. Each restart allows another eighth of what is left, and at least an eighth of the reserve.
 - Growth is that of the flushed state, so a chain overshoots by up to one flush and its log.
-- A destination that is flooded within its sources' quotas is the chain that grows, and so the one that stops. Its claim policy can block the source.
+- Restarts and flooded destinations were limits until [H5](H5-spam-stops-destination.md).
 - The first rule is tested only in the simulation, with a reported free space.
 
 ## On a real disk

@@ -1,10 +1,12 @@
 """MON-3: `status` is healthy while an exit before its destination's cursor is allowed, but not credited.
 
 Chain 1 holds an exit that is below its minimum, and credits a later one. No relayer can then connect to chain 0, and the
-minimum is removed. With --control, there is no later exit, so the held one is after the cursor.
+minimum is removed. With --after-cursor there is no later exit, so the source remembers the held one as filtered.
+With --control, an accepted exit is sent during the partition too.
 """
 
 import os
+import sys
 import time
 
 from harness import IS_CONTROL, HarnessError, require, run_test, wait_until
@@ -17,7 +19,7 @@ def test_survey(network):
     network.start(2)
     recipient = format_address(os.urandom(20))
     network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=3base")
-    amounts = [1, 500, 2] + ([] if IS_CONTROL else [500])
+    amounts = [1, 500, 2] + ([] if "--after-cursor" in sys.argv else [500])
     for amount in amounts:
         network.withdraw(0, [(1, recipient, "0:0", amount)])
     expected_balance = 500 * amounts.count(500)
@@ -27,6 +29,8 @@ def test_survey(network):
     )
     time.sleep(10)  # The rules drop only a client's packets, so its open connections have to time out.
     network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=2base")
+    if IS_CONTROL:
+        network.withdraw(0, [(1, recipient, "0:0", 500)])
     delay = wait_until(lambda: "exits_undelivered" in str(network.run_checked("status")), TIMEOUT_SECONDS, 1)
     if network.get_balance(1, recipient, "0:0") != expected_balance:
         raise HarnessError("the exit was delivered in spite of the partition")

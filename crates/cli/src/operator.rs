@@ -155,6 +155,7 @@ pub async fn run_command(
         // The aggregator may have no leader until its replicas have the records.
         let publish = async {
             deployment = RegistryAdmin::complete_interrupted_rotation(&deployment).await?;
+            deployment = deployment.renew_record_signatures()?;
             RegistryAdmin::publish_records(&deployment, &[]).await
         };
         publish.await.map_err(Failure::from_admin_error)?;

@@ -208,6 +208,22 @@ impl Deployment {
         self.get_record(node)
     }
 
+    /// Signs the records again that a rotation by release 0.1.0 has left under the retired key. A node that
+    /// lacks one accepts it from no other node. Returns the changed deployment.
+    pub fn renew_record_signatures(&self) -> Result<Self, DeploymentError> {
+        let registry = self.read_registry()?;
+        if self.list_records().iter().all(|signed| signed.is_signed_by_current_key(&registry)) {
+            return Ok(self.clone());
+        }
+        let (deployment, _lock) = self.lock_and_reopen()?;
+        let (network, (key, _)) =
+            (deployment.get_network_id(), deployment.read_current_operator_key()?);
+        let records = deployment.list_records().into_iter();
+        deployment
+            .insert_records(records.map(|signed| signed.record.sign(network, &key)).collect())?;
+        Self::open(deployment.get_root())
+    }
+
     /// Also returns the key's index.
     pub(crate) fn read_current_operator_key(&self) -> Result<(SecretKey, usize), DeploymentError> {
         let operator_key = self.read_operator_key()?;
