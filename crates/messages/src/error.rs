@@ -77,7 +77,7 @@ define_error_codes! {
     TokenExists = "TOKEN_EXISTS", retriable: false;
     UnknownToken = "UNKNOWN_TOKEN", retriable: false;
     SupplyCapExceeded = "SUPPLY_CAP_EXCEEDED", retriable: false;
-    /// The requested item does not exist and never will.
+    /// The requested item does not exist and never will, or its chain is closed or runs other software.
     NotFound = "NOT_FOUND", retriable: false;
     /// Raised by a client: the response is malformed or fails verification.
     InvalidResponse = "INVALID_RESPONSE", retriable: true;
