@@ -10,7 +10,8 @@ import { promisify } from "node:util";
 
 export const REPOSITORY_DIRECTORY = resolve(import.meta.dirname, "..");
 const TARGET_DIRECTORY = resolve(REPOSITORY_DIRECTORY, process.env.CARGO_TARGET_DIR ?? "target");
-const EXECUTABLE = process.env.BUTTONWOOD_EXECUTABLE ?? join(TARGET_DIRECTORY, "debug/buttonwood");
+export const EXECUTABLE =
+  process.env.BUTTONWOOD_EXECUTABLE ?? join(TARGET_DIRECTORY, "debug/buttonwood");
 
 export const runProgram = promisify(execFile);
 

@@ -107,7 +107,15 @@ pub async fn run_command(
         true => Ok(()),
         false => settle_outputs(&signer.client, &receipt, &mut outputs, is_reported).await,
     };
-    let report = signer.describe_submission(transfer_id, receipt, outputs);
+    let unknown_indexes = Vec::from_iter(
+        (0..outputs.len()).filter(|index| !is_reported && is_pending(&outputs[*index])),
+    );
+    let mut report = signer.describe_submission(transfer_id, receipt, outputs);
+    for index in unknown_indexes {
+        report["outputs"][index]["waiting_for"] = json!(
+            "unknown: its status could not be read, and its destination may have credited it"
+        );
+    }
     let Err(error) = result else { return Ok(report) };
     Err(Failure::from(error).into_retriable().with_partial_report(report).with_note(format!(
         "the sender is debited and the exits stay claimable, so do not repeat the command except \
@@ -141,6 +149,10 @@ fn list_proven_outputs(client: &Client, receipt: &OperationReceipt) -> Vec<Outpu
     waits.map(OutputStatus::ExitCertified).collect()
 }
 
+fn is_pending(output: &OutputStatus) -> bool {
+    !output.is_external() && output.get_stage() != Stage::Settled
+}
+
 /// Settles each output that is not external, independently of the others. Unless `outputs` are
 /// what the destinations have reported, no relayer may be delivering them, so it claims them all.
 async fn settle_outputs(
@@ -149,8 +161,6 @@ async fn settle_outputs(
     outputs: &mut [OutputStatus],
     is_reported: bool,
 ) -> Result<(), ApiError> {
-    let is_pending =
-        |output: &OutputStatus| !output.is_external() && output.get_stage() != Stage::Settled;
     let pending = outputs
         .iter_mut()
         .zip(receipt.get_exits())

@@ -1,5 +1,6 @@
 //! [`HubClient`]: the calls with which a chain that runs other software gets its epochs certified.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_api::field::{check_length, decode_field, encode_field};
@@ -9,13 +10,21 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::{AttestedHeader, Certifications, ChainView};
 use buttonwood_protocol::{
     Attestation, Certificate, ChainId, CheckpointInclusion, EpochHeader, Hash, HubAuthorization,
-    HubMethod, HubNonce, SecretKey, SignedHeader, Witness,
+    HubMethod, HubNonce, RegistryVersion, SecretKey, SignedHeader, Witness,
 };
 use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
 use crate::server::Server;
+
+const MAX_CONCURRENT_PROOF_REQUESTS: usize = 4;
+
+/// By the version of the aggregator's key, and the checkpoint's sequence. Fetching them can take
+/// longer than an attempt, so a call does that first, and its attempts share them.
+type RetirementProofs = Mutex<BTreeMap<(RegistryVersion, u64), Vec<Hash>>>;
 
 /// Signs each call with its chain's key. The client's URLs must include a gateway.
 #[derive(Clone)]
@@ -99,30 +108,52 @@ impl HubClient {
 
     /// Returns the registry's threshold of attestations. It sets the witness's `retirement_proofs`.
     pub async fn check_witness(&self, witness: &Witness) -> Result<Vec<Attestation>, ApiError> {
-        let call = self
-            .client
-            .caller
-            .call(None, |server| async move { self.request_attestations(&server, witness).await });
+        let proofs = &RetirementProofs::default();
+        self.fetch_retirement_proofs(witness, proofs).await?;
+        let call = self.client.caller.call(None, |server| async move {
+            self.request_attestations(&server, witness, proofs).await
+        });
         call.await
+    }
+
+    /// Returns the `retirement_proofs` of `witness`, and fetches only those that `proofs` lacks.
+    async fn fetch_retirement_proofs(
+        &self,
+        witness: &Witness,
+        proofs: &RetirementProofs,
+    ) -> Result<Vec<Vec<Hash>>, ApiError> {
+        let registry = self.client.get_registry();
+        let (_, key_version) = registry.get_aggregator_key();
+        let sequences =
+            witness.input.claims.iter().map(|claims| claims.checkpoint.checkpoint.sequence);
+        let retired = sequences.filter(|sequence| registry.is_checkpoint_key_retired(*sequence));
+        let keys = Vec::from_iter(retired.map(|sequence| (key_version, sequence)));
+        let missing_keys = BTreeSet::from_iter(
+            keys.iter().copied().filter(|key| !proofs.lock().contains_key(key)),
+        );
+        let fetch_proof = |key: (RegistryVersion, u64)| async move {
+            self.get_retirement_proof(key.1)
+                .await
+                .map(|proof| drop(proofs.lock().insert(key, proof)))
+        };
+        let missing_keys = stream::iter(Vec::from_iter(missing_keys.into_iter().map(Ok)));
+        missing_keys.try_for_each_concurrent(MAX_CONCURRENT_PROOF_REQUESTS, fetch_proof).await?;
+        let proofs = proofs.lock();
+        Ok(keys.iter().map(|key| proofs[key].clone()).collect())
     }
 
     async fn request_attestations(
         &self,
         server: &Server,
         witness: &Witness,
+        proofs: &RetirementProofs,
     ) -> Result<Vec<Attestation>, Failure> {
         let mut witness = Witness { retirement_proofs: Vec::new(), ..witness.clone() };
         if !witness.input.claims.is_empty() {
             self.client.verifier.refresh_network_info(server).await?;
         }
-        let registry = self.client.get_registry();
-        for claims in &witness.input.claims {
-            let sequence = claims.checkpoint.checkpoint.sequence;
-            if registry.is_checkpoint_key_retired(sequence) {
-                let proof = Box::pin(self.get_retirement_proof(sequence)).await;
-                witness.retirement_proofs.push(proof.map_err(Failure::from_error)?);
-            }
-        }
+        let retirement_proofs = self.fetch_retirement_proofs(&witness, proofs).await;
+        witness.retirement_proofs = retirement_proofs.map_err(Failure::from_error)?;
         let reply = self.send_request(server, HubMethod::CheckWitness, encode_field(&witness));
         accept_field(decode_field("encoded", &reply.await?))
     }
@@ -165,8 +196,10 @@ impl HubClient {
         header: EpochHeader,
     ) -> Result<Certificate, ApiError> {
         let signed = &SignedHeader::sign(header, self.client.get_network_id(), &self.key);
+        let proofs = &RetirementProofs::default();
+        self.fetch_retirement_proofs(witness, proofs).await?;
         let call = self.client.caller.call(None, |server| async move {
-            let attestations = self.request_attestations(&server, witness).await?;
+            let attestations = self.request_attestations(&server, witness, proofs).await?;
             let headers = [AttestedHeader { signed: signed.clone(), attestations }];
             Ok(self.request_certificates(&server, &headers).await?.remove(0))
         });

@@ -61,6 +61,14 @@ impl Client {
     ) -> Result<OperationReceipt, ApiError> {
         use ErrorCode::{InvalidAddress, InvalidSignature, TransferIdConflict};
         let Operation { chain, transfer_id, action, .. } = signed.operation.clone();
+        // A paused chain stops answering submissions, but still has its receipts.
+        if self.is_chain_paused(chain)
+            && let Ok(Some(receipt)) =
+                Box::pin(self.get_receipt(chain, wallet.get_address(), transfer_id)).await
+            && receipt.is_for(&signed)
+        {
+            return Ok(receipt);
+        }
         let needs_renewal = |error: &ApiError| {
             !error.is_retriable()
                 && !matches!(error.code, InvalidAddress | InvalidSignature | TransferIdConflict)
@@ -77,6 +85,11 @@ impl Client {
             self.submit(wallet.sign_unchecked(self, chain, transfer_id, action).await?).await
         };
         Box::pin(renewal).await
+    }
+
+    /// Includes a closed chain. The registry may be stale, so this only selects what to ask.
+    pub(crate) fn is_chain_paused(&self, chain: ChainId) -> bool {
+        self.get_registry().get_chain(chain).is_some_and(|record| !record.is_active)
     }
 
     async fn execute_action(

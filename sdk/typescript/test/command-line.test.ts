@@ -7,7 +7,7 @@ import { createServer } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
-import { startDevnet } from "@buttonwood/test-support/devnet";
+import { EXECUTABLE, runProgram, startDevnet } from "@buttonwood/test-support/devnet";
 import { waitUntil } from "@buttonwood/test-support/wait";
 import { Client, generateSecretKey, Wallet } from "../src/index.js";
 import { hashExit } from "../src/protocol/hashes.js";
@@ -221,4 +221,41 @@ test("a search is incomplete without a chain that only a stale registry calls cl
   await assert.rejects(devnet.runCommand("find-wallet", await generateAddress(), ...urls), {
     code: 4,
   });
+});
+
+test("a repeated check of a witness fetches no retirement proof again", async (context) => {
+  async function createKey(...command: string[]): Promise<string> {
+    return ((await devnet.runCommand(...command)) as { public_key: string }).public_key;
+  }
+  const chainKey = await createKey("member", "request", "--ledger-hash", "0".repeat(64));
+  await devnet.runCommand(
+    ..."operator admit-chain member/request.toml --output-file a.bin".split(" "),
+  );
+  const output = `2,${await generateAddress()},DEV0,1`;
+  await devnet.runCommand("transfer", ...KEY, "--chain", "0", "--output", output);
+  const nextKey = await createKey("add-key", "aggregator", "--key-file", "hub.key");
+  await devnet.runCommand("operator", "rotate-key", "aggregator", "--public-key", nextKey);
+  let [proofCount, hasRefused] = [0, false];
+  const urls = await startProxy(context, (upstream) => ({
+    async getRetirementProof(request) {
+      const response = await upstream.getRetirementProof(request);
+      proofCount++;
+      return response;
+    },
+    checkWitness(request) {
+      if (proofCount === 0 || hasRefused) return upstream.checkWitness(request);
+      hasRefused = true;
+      return refuseCall("UNAVAILABLE", true);
+    },
+  }));
+  const options = `--chain 2 --key-file member/keys/${chainKey}.key --data-directory example balance 0:0`;
+  await waitUntil("an epoch with the claim", async () => {
+    await runProgram(
+      `${EXECUTABLE}-example-chain`,
+      [...urls, "--network", devnet.networkId, ...options.split(" ")],
+      { cwd: devnet.temporaryDirectory, timeout: 120_000 },
+    );
+    return hasRefused;
+  });
+  assert.equal(proofCount, 1);
 });

@@ -143,3 +143,20 @@ async fn a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute() {
         assert_eq!(read_column(&network, RESULTS, "status"), [expected]);
     }
 }
+
+#[tokio::test]
+async fn a_payout_reports_its_rows_after_its_source_is_closed() {
+    let network = Network::start().await;
+    write_rows(&network, &[1]);
+    let payout = format!("{PAYOUT} a.csv --name june");
+    network.run(&payout).expect_json();
+    network.run("operator --deployment . close-chain 0").expect_json();
+    let balance = format!("balance --chain 0 {} --timeout-seconds 1", network.bob.get_address());
+    wait_until("balances are unreadable", || {
+        network.run(&balance).stdout.contains("CHAIN_STOPPED")
+    });
+    assert_eq!(network.run(&format!("{payout} --dry-run")).expect_json()["settled_count"], 1);
+    let outcome = network.run(&format!("{payout}-2 --repeat-of june --dry-run"));
+    assert_eq!(outcome.exit_code, Some(4), "{outcome:?}");
+    assert_eq!(read_column(&network, "a.june-2.results.csv", "status"), ["unpaid"]);
+}

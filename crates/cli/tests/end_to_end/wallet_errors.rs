@@ -147,3 +147,15 @@ async fn an_id_that_was_refused_with_a_longer_lifetime_is_paid_once_the_wallet_i
     client.transfer(bob, chain, ids[1], recipient, TOKEN, amount).await.unwrap();
     network.check_balances(0, 0).await;
 }
+
+#[tokio::test]
+async fn a_repeat_does_not_guess_what_an_output_to_a_silent_destination_waits_for() {
+    let network = Network::start().await;
+    let payment =
+        format!("{TRANSFER} {} --id {}", format_output(&network, 1), generate_transfer_id());
+    network.run(&payment).expect_json();
+    kill_group(&network, GroupId::Chain(ChainId(1)));
+    let report = network.run(&format!("{payment} --no-wait")).expect_json();
+    let waiting_for = report["outputs"][0]["waiting_for"].as_str().unwrap();
+    assert!(waiting_for.contains("may have credited"), "{report}");
+}

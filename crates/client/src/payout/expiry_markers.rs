@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 use super::Payout;
 use super::plan::Batch;
 use crate::DEFAULT_OPERATION_LIFETIME;
+use crate::failure::Failure;
 
 /// A change hides the markers of runs in flight.
 const PERIOD_MS: u64 = 120_000;
@@ -63,11 +64,17 @@ impl Payout {
     /// or never executes.
     pub(super) async fn may_have_valid_signings(&self) -> Result<bool, ApiError> {
         let Self { client, plan, .. } = self;
-        let (sender, token) = (self.wallet.get_address(), plan.payments[0].token);
-        // Unlike the latest committed epoch, this one is certified even if the chain is paused.
-        let height = client.get_balances(plan.source, &[sender], Some(token)).await?.height;
-        let certificate = client.get_certificate(plan.source, Some(height)).await?;
-        let periods = list_open_periods(certificate.header.timestamp_ms);
+        // The latest epoch of a paused chain has no certificate.
+        let timestamp_ms = if client.is_chain_paused(plan.source) {
+            let status = client.get_network_status().await?;
+            let source = status.chains.get(plan.source.0 as usize).ok_or_else(|| {
+                Failure::from_invalid_response("the network's status lacks the source").error
+            })?;
+            source.header.timestamp_ms
+        } else {
+            client.get_certificate(plan.source, None).await?.header.timestamp_ms
+        };
+        let (periods, token) = (list_open_periods(timestamp_ms), plan.payments[0].token);
         self.has_any_executed(periods.map(|it| plan.build_expiry_marker(it, token).0).collect())
             .await
     }

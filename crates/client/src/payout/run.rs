@@ -26,7 +26,8 @@ pub struct PayoutRun<'a> {
     /// The number of rows that earlier runs have paid.
     pub paid_row_count: usize,
     payout: &'a Payout,
-    balances: BTreeMap<TokenId, Amount>,
+    /// An error only on a paused chain, whose receipts are readable although its balances are not.
+    balances: Result<BTreeMap<TokenId, Amount>, ApiError>,
     position_guards: Vec<Vec<Guard>>,
 }
 
@@ -45,7 +46,13 @@ impl Payout {
     async fn fetch_run(&self) -> Result<PayoutRun<'_>, PayoutError> {
         // Read before the look-ups: an operation that is still in flight then cannot be both
         // debited here and counted as unpaid.
-        let balances = self.fetch_balances().await?;
+        let balances = match self.client.is_chain_paused(self.plan.source) {
+            true => {
+                let policy = RetryPolicy::from_deadline(DESTINATION_TIMEOUT);
+                self.fetch_balances(&self.client.with_retry_policy(policy)).await
+            }
+            false => Ok(self.fetch_balances(&self.client).await?),
+        };
         let start_time_ms = self.check_name().await?;
         let mut absent_status = PaymentStatus::Unpaid;
         if start_time_ms.is_some() {
@@ -67,11 +74,10 @@ impl Payout {
         Ok(PayoutRun { start_time_ms, paid_row_count, payout: self, balances, position_guards })
     }
 
-    async fn fetch_balances(&self) -> Result<BTreeMap<TokenId, Amount>, ApiError> {
+    async fn fetch_balances(&self, client: &Client) -> Result<BTreeMap<TokenId, Amount>, ApiError> {
         let tokens = Vec::from_iter(self.plan.totals.keys().copied());
         let reads = stream::iter(tokens).map(|token| async move {
-            let balance =
-                self.client.get_balance(self.plan.source, self.wallet.get_address(), token);
+            let balance = client.get_balance(self.plan.source, self.wallet.get_address(), token);
             Ok((token, balance.await?))
         });
         reads.buffer_unordered(MAX_CONCURRENT_LOOKUPS).try_collect().await
@@ -147,18 +153,22 @@ impl PayoutRun<'_> {
     }
 
     fn check_balances(&self, payments: &[Output]) -> Result<(), ApiError> {
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let balances = self.balances.as_ref().map_err(|error| mark_undecided(error.clone()))?;
         let registry = &self.payout.client.get_registry();
         let required = sum_payments(payments).expect("the totals fit").into_iter();
-        let shortfalls = required.filter(|(token, required)| self.balances[token] < *required);
+        let shortfalls = required.filter(|(token, required)| balances[token] < *required);
         let mut causes = Vec::from_iter(shortfalls.map(|(token, required)| {
-            let [required, balance] = [required, self.balances[&token]]
-                .map(|amount| format_amount(amount, token, registry));
+            let [required, balance] =
+                [required, balances[&token]].map(|amount| format_amount(amount, token, registry));
             let token = format_token(token, registry);
             format!("the unpaid rows need {required} {token}, but the wallet holds {balance}")
         }));
         // The guards need more than the rows only in a payout of one base unit.
         let mut guard_limits = self.payout.plan.guard_limits.iter();
-        let covers_guards = guard_limits.all(|(token, limit)| self.balances[token] >= *limit);
+        let covers_guards = guard_limits.all(|(token, limit)| balances[token] >= *limit);
         if causes.is_empty() && self.paid_row_count == 0 && !covers_guards {
             causes.push(
                 "a payout of one base unit needs a balance of 2 base units for the self-transfers \
