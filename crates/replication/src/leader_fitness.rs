@@ -44,6 +44,8 @@ const SYNC_CONGESTION_PAUSE: Duration = Duration::from_millis(100);
 /// What a leader needs besides its quorum and its key, the least important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum LeaderNeed {
+    /// Two sequencers that reach most of the relayers have one in common.
+    MostRelayers,
     Gateways,
     Relayers,
     Checkers,
