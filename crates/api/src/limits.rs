@@ -5,7 +5,7 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The largest response message. It holds the largest witness.
 pub const MAX_RESPONSE_BYTES: usize = 80 << 20;
 /// The most operations in one `SubmitBatchRequest`.
-pub const MAX_REQUEST_OPERATIONS: usize = 10_000;
+pub const MAX_REQUEST_OPERATIONS: usize = buttonwood_messages::chain::MAX_CALL_OPERATIONS;
 /// The most claims in one `ClaimBatchRequest`.
 pub const MAX_REQUEST_CLAIMS: usize = 1_000;
 /// The largest encoded claim proof. A valid one is smaller.

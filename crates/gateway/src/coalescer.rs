@@ -96,17 +96,6 @@ impl Submitter {
     }
 }
 
-impl SubmissionResults {
-    /// Returns the first error if every result is a retriable one.
-    fn find_call_failure(&self) -> Option<proto::Error> {
-        let mut errors = self.response.results.iter().map(|result| result.error.as_option());
-        let first_error = errors.clone().next()??;
-        errors
-            .all(|error| error.is_some_and(|error| error.retriable == Some(true)))
-            .then(|| first_error.clone())
-    }
-}
-
 impl Batch {
     fn can_append(&self, other: &Self) -> bool {
         is_within_batch_limits(
@@ -143,8 +132,13 @@ impl Route {
     fn add_batch(&mut self, batch: Batch, now: Instant) -> [Option<ScheduledCall>; 2] {
         let calls = match &mut self.open_batch {
             Some(open) => {
-                let earlier = (!open.can_append(&batch)).then(|| std::mem::take(open));
-                open.append_batch(batch);
+                // Appending would merge a large request's groups into one oversized multiproof.
+                let earlier = if open.can_append(&batch) {
+                    open.append_batch(batch);
+                    None
+                } else {
+                    Some(std::mem::replace(open, batch))
+                };
                 let full = (open.item_count >= FULL_CALL_ITEMS).then(|| std::mem::take(open));
                 [earlier, full].map(|batch| batch.map(ScheduledCall::Immediate))
             }
@@ -231,40 +225,17 @@ impl Drop for CallGuard {
 }
 
 impl Gateway {
-    /// Sends each of one request's `calls` to a chain after the results of the previous one. If a whole
-    /// call stays undecided, the later ones get its error.
-    pub fn submit_in_order(self: &Arc<Self>, mut calls: Vec<(Submitter, Vec<SignedOperation>)>) {
-        let Some((last_submitter, last_operations)) = calls.pop() else { return };
-        if calls.is_empty() {
-            return self.submit_operations(last_submitter, last_operations);
-        }
-        calls.push((last_submitter, last_operations));
-        let gateway = self.clone();
-        tokio::spawn(async move {
-            let mut failure = None::<proto::Error>;
-            for (mut submitter, operations) in calls {
-                if let Some(error) = &failure {
-                    submitter.send_results(repeat(Err(error.clone())));
-                    continue;
-                }
-                let (sender, mut receiver) = mpsc::unbounded_channel();
-                let request_sender = std::mem::replace(&mut submitter.sender, sender);
-                gateway.submit_operations(submitter, operations);
-                let Some(results) = receiver.recv().await else { return };
-                failure = results.find_call_failure();
-                request_sender.send(results).ok();
-            }
-        });
-    }
-
-    /// Sends `operations`, which fit in one call, and later one result for each to `submitter`. Each
-    /// call is a task of its own, so that a slow reader never suspends it midway.
-    pub fn submit_operations(
-        self: &Arc<Self>,
-        submitter: Submitter,
-        operations: Vec<SignedOperation>,
-    ) {
-        let Permit { client, chain, item_count, .. } = submitter.permit;
+    /// Sends all `groups`, which are of one request and for one chain, in one call, so that the chain
+    /// executes them in order. Each submitter later gets the results of its group. Each call is a task of
+    /// its own, so that a slow reader never suspends it midway.
+    pub fn submit_operations(self: &Arc<Self>, groups: Vec<(Submitter, Vec<SignedOperation>)>) {
+        let (submitters, operations): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+        let Some(&Submitter { permit: Permit { client, chain, .. }, .. }) = submitters.first()
+        else {
+            return;
+        };
+        let item_count = submitters.iter().map(|submitter| submitter.permit.item_count).sum();
+        let operations = operations.into_iter().flatten().collect();
         let (key, now) = ((client, chain), Instant::now());
         let mut routes = self.coalescer.0.lock();
         let route = routes.entry(key).or_insert_with(|| Route::new(now));
@@ -272,10 +243,13 @@ impl Gateway {
             drop(routes);
             self.admission.get_refusals().add_count("chain_credit", 1);
             let message = format!("chain {chain} is overloaded, and takes {limit} items at a time");
-            let error = ApiError::new(ErrorCode::Overloaded, message).into();
-            return submitter.send_results(repeat(Err(error)));
+            let error = proto::Error::from(ApiError::new(ErrorCode::Overloaded, message));
+            for submitter in submitters {
+                submitter.send_results(repeat(Err(error.clone())));
+            }
+            return;
         }
-        let batch = Batch { operations, item_count, submitters: vec![submitter] };
+        let batch = Batch { operations, item_count, submitters };
         let calls = route.add_batch(batch, now);
         // A runtime that is stopping drops a task at once, and its guard takes the lock.
         drop(routes);

@@ -19,7 +19,7 @@ use crate::receipts::{ReceiptFormat, append_response, build_failure, count_resul
 /// A response message takes no further results once it has this many.
 const TARGET_RESPONSE_RESULTS: usize = 1_000;
 
-/// Operations that fit in one `SubmitOperations`.
+/// Operations that are admitted together, and whose receipts may share a multiproof.
 #[derive(Default)]
 struct Group {
     ids: Vec<u64>,
@@ -102,7 +102,7 @@ impl Gateway {
                     }
                 }
             }
-            self.submit_in_order(calls);
+            self.submit_operations(calls);
         }
         Ok(proto::SubmitBatchResponse { results: refusals, ..Default::default() })
     }
@@ -121,7 +121,8 @@ impl Gateway {
             self.admission.try_acquire(client, signed.operation.chain, count_items(&signed))?;
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let format = ReceiptFormat::Whole(Detail::Readable);
-        self.submit_operations(Submitter { ids: vec![0], format, sender, permit }, vec![signed]);
+        let submitter = Submitter { ids: vec![0], format, sender, permit };
+        self.submit_operations(vec![(submitter, vec![signed])]);
         let result = receiver.recv().await.and_then(|mut results| results.response.results.pop());
         let proto::OperationResult { receipt, error, .. } = result
             .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the gateway is stopping"))?;

@@ -27,15 +27,17 @@ use crate::recovery::GetStartVersion;
 use crate::shared_proofs::SharedProofResults;
 use crate::{ApiError, ErrorCode};
 
-/// The most operations in one [`SubmitOperations`].
+/// The most operations in one [`SubmitOperations`]. A chain executes them in order, in batches.
+pub const MAX_CALL_OPERATIONS: usize = 10_000;
+/// The most operations in one batch.
 pub const MAX_BATCH_OPERATIONS: usize = 1_000;
-/// The most outputs, over all operations, in one [`SubmitOperations`].
+/// The most outputs, over all operations, in one batch.
 pub const MAX_BATCH_OUTPUTS: usize = 10_000;
 /// A chain answers every call within this time, if only with a retriable error. It covers an epoch
 /// at a fixed 10 s cadence.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Returns whether one [`SubmitOperations`] can hold this many operations and outputs.
+/// Returns whether one batch can hold this many operations and outputs.
 #[inline]
 pub fn is_within_batch_limits(operation_count: usize, output_count: usize) -> bool {
     operation_count <= MAX_BATCH_OPERATIONS && output_count <= MAX_BATCH_OUTPUTS

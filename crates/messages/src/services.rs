@@ -77,7 +77,8 @@ impl Service for ChainService {
     const NAME: &str = "chain";
     type Request = ClientRequest;
     type Response = Result<ChainReply, ApiError>;
-    const MAX_REQUEST_BYTES: usize = 2 << 20;
+    /// Holds all operations of a public request, which has at most 4 MiB.
+    const MAX_REQUEST_BYTES: usize = 5 << 20;
     const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
     /// The chain divides most of this among the clients.
     const MAX_IN_FLIGHT_BYTES: usize = 160 << 20;

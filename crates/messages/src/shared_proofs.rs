@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Certificate, Exit, Hash, OperationReceipt, measure_encoding};
 
 use crate::ApiError;
-use crate::chain::MAX_BATCH_OPERATIONS;
+use crate::chain::MAX_CALL_OPERATIONS;
 use crate::reply_limits::MAX_CERTIFICATE_BYTES;
 
 type OperationResult = Result<OperationReceipt, ApiError>;
@@ -49,7 +49,7 @@ impl SharedProofResults {
     pub fn into_results(self) -> Option<Vec<OperationResult>> {
         let exit_count: usize = self.groups.iter().map(|group| group.exits.len()).sum();
         let result_count = exit_count + self.other_results.len();
-        if result_count > MAX_BATCH_OPERATIONS {
+        if result_count > MAX_CALL_OPERATIONS {
             return None;
         }
         let mut results = Vec::from_iter((0..result_count).map(|_| None));

@@ -56,6 +56,11 @@ pub struct OperationDecisions {
     /// their senders or would be refused without them.
     /// Each has the index of its retriable error in `results`.
     pub deferred_operations: Vec<(usize, VerifiedOperation)>,
+    /// Set by a caller that could not confirm the registry. Each new operation gets this retriable error.
+    pub registry_error: Option<ApiError>,
+    /// Notified, before any commit, once the executor has decided every operation. It is dropped instead
+    /// if one has a retriable error.
+    pub execution_sender: Option<oneshot::Sender<()>>,
 }
 
 /// Tells a repeat from a conflict.
@@ -94,6 +99,13 @@ impl VerifiedOperation {
 }
 
 impl OperationDecisions {
+    pub fn find_retriable_error(&self) -> Option<&ApiError> {
+        self.results
+            .iter()
+            .filter_map(|result| result.as_ref().err())
+            .find(|error| error.is_retriable())
+    }
+
     /// Returns whether `verified` would change the balance from which a deferred operation pays.
     pub fn affects_deferred_sender(&self, verified: &VerifiedOperation) -> bool {
         let recipient = match verified.signed.operation.action {

@@ -59,6 +59,7 @@ impl Call<'_> {
         // The searched epochs cannot change under this sequencer, because a rewind ends it.
         let (mut job, reply) = OperationJob::new(self.client, new_operations, received_at);
         job.decisions.searched_height = searched_height;
+        job.decisions.registry_error = decisions.registry_error.clone();
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let later = reply.await.map_err(report_dropped_job)??;
         decisions.required_height = decisions.required_height.max(later.required_height);

@@ -15,7 +15,7 @@ use crate::state::tables::ItemLocation;
 
 const GROUPED_EXIT_COST: Duration = Duration::from_nanos(700);
 
-/// `operations` has each one's index in the call, which is below `MAX_BATCH_OPERATIONS`, and in `epoch`.
+/// `operations` has each one's index in the call, which is below `MAX_CALL_OPERATIONS`, and in `epoch`.
 fn prove_operations(
     epoch: &Epoch,
     certificate: Arc<Certificate>,
@@ -66,7 +66,7 @@ impl Call<'_> {
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_messages::chain::{ChainReply, MAX_BATCH_OPERATIONS};
+    use buttonwood_messages::chain::{ChainReply, MAX_CALL_OPERATIONS};
     use buttonwood_protocol::{Address, OperationHashes, TransferId, decode, encode};
 
     use super::*;
@@ -118,7 +118,7 @@ mod tests {
             |shared| shared.groups[0].operation_indexes[0] = shared.other_indexes[0],
             |shared| shared.other_indexes.truncate(1),
             |shared| {
-                for index in 58..=MAX_BATCH_OPERATIONS as u16 {
+                for index in 58..=MAX_CALL_OPERATIONS as u16 {
                     shared.add_result(index, shared.other_results[0].clone());
                 }
             },

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::chain::{
-    ChainReply, MAX_BATCH_OPERATIONS, MAX_BATCH_OUTPUTS, SubmitClaim, SubmitOperations,
+    ChainReply, MAX_BATCH_OUTPUTS, MAX_CALL_OPERATIONS, SubmitClaim, SubmitOperations,
+    is_within_batch_limits,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
@@ -18,7 +19,9 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Call;
-use crate::sequencer::{ClaimJob, ClaimOrigin, Job, OperationJob, Prepayment, SubmittedContent};
+use crate::sequencer::{
+    ClaimJob, ClaimOrigin, Job, OperationDecisions, OperationJob, Prepayment, SubmittedContent,
+};
 use crate::state::tables::{self, ItemLocation};
 use crate::state::{Epoch, EpochReader};
 
@@ -55,27 +58,28 @@ pub(super) fn report_dropped_job(_: oneshot::error::RecvError) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "the sequencer stopped before it decided the request")
 }
 
+/// Removes the longest prefix of `operations` that is within the batch limits.
+fn take_job_operations(operations: &mut Vec<SignedOperation>) -> Vec<SignedOperation> {
+    let mut output_count = 0;
+    let prefix = operations.iter().zip(1..).take_while(|(signed, operation_count)| {
+        output_count += signed.operation.get_outputs().len();
+        is_within_batch_limits(*operation_count, output_count)
+    });
+    let remainder = operations.split_off(prefix.count());
+    operations.shrink_to_fit();
+    std::mem::replace(operations, remainder)
+}
+
 impl Call<'_> {
     pub(super) async fn submit_operations(
         &self,
         SubmitOperations { operations }: SubmitOperations,
     ) -> Result<ChainReply, ApiError> {
         let received_at = tokio::time::Instant::now();
-        check_length("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
-        let output_count =
-            operations.iter().map(|signed| signed.operation.get_outputs().len()).sum();
-        check_length("outputs", output_count, MAX_BATCH_OUTPUTS)?;
-        let prepayment = self.admit_items(operations.len())?;
-        self.fetch_destinations(&operations).await?;
-        self.sequencer.renew_time().await;
-        let (job, decisions) = OperationJob::new(self.client, operations, received_at);
-        self.sequencer.submit_job(self.client, Job::Operations(job))?;
-        let mut decisions = decisions.await.map_err(report_dropped_job)??;
-        if !decisions.deferred_operations.is_empty() {
-            // Boxed, because this rare path would otherwise enlarge every call's future.
-            Box::pin(self.resolve_repeats(&mut decisions, received_at)).await;
-        }
-        self.charge_invalid_items(prepayment, decisions.executed_count);
+        check_length("operations", operations.len(), MAX_CALL_OPERATIONS)?;
+        let output_counts = operations.iter().map(|signed| signed.operation.get_outputs().len());
+        check_length("outputs", output_counts.max().unwrap_or(0), MAX_BATCH_OUTPUTS)?;
+        let decisions = self.decide_operations(operations, received_at).await?;
         self.confirm_resubmission(&decisions.results, decisions.executed_count).await?;
 
         self.sequencer.wait_until_certified(self.client, decisions.required_height).await;
@@ -85,6 +89,74 @@ impl Call<'_> {
         }
         let receipts = self.build_receipts(decisions.results, build_operation_receipt).await;
         receipts.map(ChainReply::SubmitOperations)
+    }
+
+    /// Runs `operations` in order, as jobs within the batch limits. A job is queued once the previous
+    /// one is executed, so all can join one epoch. After a job with a retriable error, the remaining
+    /// operations get that error, and so overtake none.
+    async fn decide_operations(
+        &self,
+        mut operations: Vec<SignedOperation>,
+        received_at: Instant,
+    ) -> Result<OperationDecisions, ApiError> {
+        let registry_error = self.fetch_destinations(&operations).await.err();
+        self.sequencer.renew_time().await;
+        let (operation_count, mut all) = (operations.len(), OperationDecisions::default());
+        let (mut pending_jobs, mut failure) = (Vec::new(), None);
+        loop {
+            let job_operations = take_job_operations(&mut operations);
+            let (mut job, reply) = OperationJob::new(self.client, job_operations, received_at);
+            job.decisions.registry_error = registry_error.clone();
+            let (sender, execution) = (!operations.is_empty()).then(oneshot::channel).unzip();
+            job.decisions.execution_sender = sender;
+            let prepayment = self.queue_job(job);
+            pending_jobs.push(async move {
+                let (prepayment, mut decisions) =
+                    (prepayment?, reply.await.map_err(report_dropped_job)??);
+                if !decisions.deferred_operations.is_empty() {
+                    // Boxed, because this rare path would otherwise enlarge every call's future.
+                    Box::pin(self.resolve_repeats(&mut decisions, received_at)).await;
+                }
+                self.charge_invalid_items(prepayment, decisions.executed_count);
+                Ok::<_, ApiError>(decisions)
+            });
+            if let Some(execution) = execution
+                && execution.await.is_ok()
+            {
+                continue;
+            }
+            for job in pending_jobs.drain(..) {
+                match job.await {
+                    Ok(mut decisions) => {
+                        // With a `registry_error` nothing executes, so later repeats can be answered.
+                        failure = decisions
+                            .find_retriable_error()
+                            .filter(|_| registry_error.is_none())
+                            .cloned();
+                        all.results.append(&mut decisions.results);
+                        all.required_height = all.required_height.max(decisions.required_height);
+                        all.executed_count += decisions.executed_count;
+                    }
+                    Err(error) if all.results.is_empty() => return Err(error),
+                    Err(error) => {
+                        failure = Some(error);
+                        break;
+                    }
+                }
+            }
+            if let Some(error) = failure.take() {
+                all.results.resize(operation_count, Err(error));
+            }
+            if all.results.len() == operation_count {
+                return Ok(all);
+            }
+        }
+    }
+
+    fn queue_job(&self, job: OperationJob) -> Result<Prepayment, ApiError> {
+        let prepayment = self.admit_items(job.operations.len())?;
+        self.sequencer.submit_job(self.client, Job::Operations(job))?;
+        Ok(prepayment)
     }
 
     /// Makes the cached registry recent enough to refuse one of `operations`: for an unknown or closed
@@ -269,5 +341,39 @@ impl Call<'_> {
     fn charge_invalid_items(&self, prepayment: Prepayment, useful_count: usize) {
         let mut limiter = self.sequencer.invalid_request_limiter.lock();
         limiter.charge_call(prepayment, useful_count, Instant::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TOKEN, derive_key};
+    use buttonwood_protocol::{
+        Action, Address, Amount, ChainId, ClaimMode, NetworkId, Operation, TransferId,
+    };
+
+    use super::*;
+
+    #[test]
+    fn jobs_stay_within_both_batch_limits() {
+        let job_sizes = [(1, 1_001), (1_000, 11)].map(|(output_count, operation_count)| {
+            let output = Output {
+                destination: ChainId(1),
+                recipient: Address([0; 20]),
+                token: TOKEN,
+                amount: Amount(1),
+                claim_mode: ClaimMode::Manual,
+            };
+            let action = Action::Withdraw { outputs: vec![output; output_count] };
+            let operation = Operation {
+                chain: ChainId(0),
+                transfer_id: TransferId([0; 16]),
+                valid_until_ms: 0,
+                action,
+            };
+            let signed = operation.sign(NetworkId([0; 32]), &derive_key("wallet", 0));
+            let mut operations = vec![signed; operation_count];
+            (take_job_operations(&mut operations).len(), operations.len())
+        });
+        assert_eq!(job_sizes, [(1_000, 1), (10, 1)]);
     }
 }

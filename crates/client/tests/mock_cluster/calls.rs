@@ -117,9 +117,8 @@ async fn concurrent_operations_are_batched_within_limits_and_fail_alone() {
     assert!(requests.len() < 2_400);
     for request in requests {
         let ChainRequest::SubmitOperations(call) = request else { panic!("{request:?}") };
-        let outputs = call.operations.iter().flat_map(|signed| signed.operation.get_outputs());
-        assert!(call.operations.len() <= MAX_BATCH_OPERATIONS);
-        assert!(outputs.count() <= MAX_BATCH_OUTPUTS);
+        assert!(call.operations.len() <= MAX_CALL_OPERATIONS);
+        assert!(measure_encoding(call) <= buttonwood_api::limits::MAX_REQUEST_BYTES);
     }
 }
 

@@ -131,5 +131,5 @@ async fn later_calls_of_a_large_batch_never_overtake_an_undecided_one() {
     assert_eq!(results[MAX_BATCH_OPERATIONS].error.retriable, Some(true));
     let results = stub.submit_batch(request).await.unwrap().into_owned().results;
     assert!(results[MAX_BATCH_OPERATIONS].receipt.is_set());
-    assert_eq!(list_call_sizes(&server), [MAX_BATCH_OPERATIONS, MAX_BATCH_OPERATIONS, 1]);
+    assert_eq!(list_call_sizes(&server), [MAX_BATCH_OPERATIONS + 1; 2]);
 }

@@ -22,6 +22,7 @@ mod sick_leaders;
 mod silent_nodes;
 mod slow_nodes;
 mod stale_reads;
+mod submissions;
 mod support;
 mod time;
 mod transfer_latency;

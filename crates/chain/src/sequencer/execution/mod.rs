@@ -8,6 +8,7 @@ mod claim_selection;
 mod draft;
 mod operations;
 mod overlay;
+mod quota_queue;
 mod refusal_table;
 mod view;
 
@@ -33,6 +34,7 @@ pub use self::draft::{
 };
 use self::operations::iterate_debited_keys;
 use self::overlay::Overlay;
+use self::quota_queue::QuotaQueue;
 use self::refusal_table::RefusalTable;
 pub use self::view::AppliedView;
 use super::confirmed_time::AdmissionTime;
@@ -55,6 +57,7 @@ pub struct Executor {
     overlays: VecDeque<Overlay>,
     ledger: DraftLedger,
     refusals: RefusalTable,
+    quota_queue: QuotaQueue,
     budgets: ClaimBudgets,
     budget_retry_at: Option<Instant>,
 }
@@ -133,6 +136,7 @@ impl Executor {
             ledger: DraftLedger::default(),
             refusals: RefusalTable::new(refusals, header.timestamp_ms)
                 .with_revived_records(revived_refusals),
+            quota_queue: QuotaQueue::default(),
             budgets: ClaimBudgets::default(),
             budget_retry_at: None,
         }
@@ -210,6 +214,7 @@ impl ExecutionTask {
         executor.overlays.retain(|overlay| overlay.height > view.height);
         executor.ledger.advance_base(&view.store, view.height, now);
         executor.draft.renew_header(rules);
+        executor.quota_queue.remove_expired(now);
         prefetch_operations(&mut jobs, view, &mut executor.ledger);
 
         let bucket_limit =

@@ -70,6 +70,11 @@ impl Execution<'_> {
                 content.first_received_at.get_or_insert(job.received_at);
             }
         }
+        if let Some(sender) = job.decisions.execution_sender.take()
+            && job.decisions.find_retriable_error().is_none()
+        {
+            sender.send(()).ok();
+        }
         let height = job.decisions.required_height;
         self.add_reply(height, PendingReply::Operations(job.reply, Ok(job.decisions)));
         None
@@ -101,8 +106,13 @@ impl Execution<'_> {
         let expiry = time.check_expiry_is_known(operation.valid_until_ms);
         expiry.inspect_err(|_| self.executor.draft.status.has_work = true)?;
         self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)?;
-        match self.execute_operation(&verified) {
+        if let Some(error) = &decisions.registry_error {
+            return Err(error.clone());
+        }
+        match self.execute_operation(client, &verified) {
             Ok(()) => {
+                let exit_count = operation.get_outputs().len() as u64;
+                self.executor.quota_queue.record_exits(client, exit_count);
                 self.record_execution_time();
                 Ok(self.executor.draft.push_operation(verified))
             }
@@ -120,11 +130,15 @@ impl Execution<'_> {
     }
 
     /// Every check here depends on state that can change.
-    fn execute_operation(&mut self, verified: &VerifiedOperation) -> Result<(), ApiError> {
+    fn execute_operation(
+        &mut self,
+        client: ClientId,
+        verified: &VerifiedOperation,
+    ) -> Result<(), ApiError> {
         let (sender, operation) = (verified.hashes.sender, &verified.signed.operation);
         operation.validate(operation.chain, self.rules.registry.get_chain_count())?;
         self.rules.registry.check_open_destinations(operation)?;
-        self.check_quota(operation.get_outputs().len() as u64)?;
+        self.check_quota(client, operation.get_outputs().len() as u64)?;
         if let Action::Issue { operation: issue, .. } = operation.action
             && sender == self.executor.token_authority
         {
@@ -136,18 +150,20 @@ impl Execution<'_> {
         Ok(self.open_ledger().apply_operation(sender, operation, timestamp_ms)?)
     }
 
-    fn check_quota(&mut self, output_count: u64) -> Result<(), ApiError> {
+    fn check_quota(&mut self, client: ClientId, output_count: u64) -> Result<(), ApiError> {
         let record = self.rules.registry.get_chain(self.executor.chain);
-        let burst_exits =
-            record.expect("the chain was in the registry at start").quota.get_burst_exits();
+        let quota = record.expect("the chain was in the registry at start").quota;
+        let burst_exits = quota.get_burst_exits();
         if output_count > burst_exits {
             let message = format!(
                 "the withdrawal has {output_count} outputs, but the chain's quota allows {burst_exits} at once"
             );
             return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
         }
-        let draft = &mut self.executor.draft;
-        if output_count > self.available_exits.saturating_sub(draft.content.exit_count) {
+        let (draft, queue) = (&mut self.executor.draft, &mut self.executor.quota_queue);
+        let used_count = draft.content.exit_count + queue.get_reserved_count(client);
+        if output_count > self.available_exits.saturating_sub(used_count) {
+            queue.record_refusal(client, output_count, quota, self.now);
             // The next certificate brings the bucket's new level.
             (draft.status.has_work, draft.status.is_quota_exhausted) = (true, true);
             let message = "the chain has used up its exit quota, which refills every second";
