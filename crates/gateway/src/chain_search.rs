@@ -3,18 +3,21 @@
 //! A chain that does not answer in time is reported and skipped, so it delays a page by at most one
 //! timeout.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
 use buttonwood_api::proto;
-use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::chain::{ClientId, ClientRequest};
 use buttonwood_messages::listing::CursorPage;
+use buttonwood_messages::recovery::GetStartVersion;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::{CallResult, Gateway};
 use crate::search_budget::SearchBudget;
@@ -22,6 +25,7 @@ use crate::search_budget::SearchBudget;
 pub(crate) const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Below `CHAIN_TIMEOUT`, so that a closed chain without replicas is reported as closed.
 const CLOSED_CHAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A page covers at most this many chains, and takes no further chain after this time.
 pub(crate) const MAX_PAGE_CHAINS: u32 = 1_024;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,11 +33,13 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a gateway's searches share.
 pub(crate) struct Searches {
     budget: Mutex<SearchBudget>,
+    /// For each closed chain that has timed out, the task that ends when it answers again.
+    probes: Mutex<BTreeMap<ChainId, JoinSet<()>>>,
 }
 
 impl Default for Searches {
     fn default() -> Self {
-        Self { budget: Mutex::new(SearchBudget::new(Instant::now())) }
+        Self { budget: Mutex::new(SearchBudget::new(Instant::now())), probes: Mutex::default() }
     }
 }
 
@@ -111,8 +117,12 @@ impl Gateway {
                     return query.await;
                 }
                 // Its replicas may still run, and its exits stay claimable.
-                if let Ok(Ok(answer)) = timeout(CLOSED_CHAIN_TIMEOUT, query).await {
-                    return Ok(answer);
+                if !self.is_probing(chain) {
+                    match timeout(CLOSED_CHAIN_TIMEOUT, query).await {
+                        Ok(Ok(answer)) => return Ok(answer),
+                        Ok(Err(_)) => {}
+                        Err(_) => self.start_probe(chain),
+                    }
                 }
                 // The operator may have reopened it.
                 confirmation.await?;
@@ -136,6 +146,26 @@ impl Gateway {
             page.next = Some((next_chain, None));
         }
         Ok(page)
+    }
+
+    fn is_probing(&self, chain: ChainId) -> bool {
+        let mut probes = self.searches.probes.lock();
+        probes.retain(|_, probe| probe.try_join_next().is_none());
+        probes.contains_key(&chain)
+    }
+
+    /// Makes searches skip the closed `chain` until its sequencer answers, or it is reopened.
+    fn start_probe(&self, chain: ChainId) {
+        let backend = self.backend.clone();
+        let probe = async move {
+            let request = ClientRequest { client: ClientId(0), request: GetStartVersion.into() };
+            while backend.get_registry().is_chain_closed(chain)
+                && backend.call_chain(chain, None, request.clone()).await.is_err()
+            {
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        self.searches.probes.lock().entry(chain).or_insert_with(|| JoinSet::from_iter([probe]));
     }
 
     async fn confirm_registry(&self) -> Result<(), ApiError> {

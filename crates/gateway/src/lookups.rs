@@ -7,8 +7,8 @@ use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_tok
 use buttonwood_api::proto;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::{
-    CursorPage, EntryKind, GetAction, ListBalances, ListExitDestinations, ListHistory, ListSenders,
-    Order,
+    CursorPage, DestinationCursor, EntryKind, ExitDestinations, GetAction, ListBalances,
+    ListHistory, ListSenders, Order, SearchExitDestinations,
 };
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{Action, Address, ChainId, ClaimMode, Height, Output, TokenId};
@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 
 use crate::chain_search::{MAX_PAGE_CHAINS, Search};
 use crate::gateway::{CallResult, Gateway, refuse_reply};
+
+/// An honest source needs fewer further pages of `FindWallet` to get past colliding exits.
+const MAX_SOURCE_PAGES: u8 = u8::MAX;
 
 impl Gateway {
     pub async fn find_transfers(
@@ -105,14 +108,22 @@ impl Gateway {
         let includes_incoming = request.include_incoming;
         // These count even if their source is paused, so that its balances cannot be read.
         let incoming_chains = &Mutex::new(BTreeSet::new());
-        let check_chain = |chain: ChainId, _| async move {
-            let destinations = match includes_incoming {
-                true => {
-                    self.call_chain(client, chain, 1, ListExitDestinations { recipient: wallet })
-                        .await?
-                }
-                false => Vec::new(),
-            };
+        let partial_sources = &Mutex::new(BTreeSet::new());
+        let check_chain = |chain: ChainId, cursor: Option<(u8, DestinationCursor)>| async move {
+            let (page_index, start) =
+                cursor.map_or((0, None), |(index, start)| (index, Some(start)));
+            let ExitDestinations { chains: destinations, next, is_partial } =
+                match includes_incoming {
+                    true => {
+                        let call = SearchExitDestinations { recipient: wallet, start };
+                        self.call_chain(client, chain, 1, call).await?
+                    }
+                    false => ExitDestinations::default(),
+                };
+            // A lying source could otherwise keep the search from ever reaching the later chains.
+            if next.is_some() && page_index >= MAX_SOURCE_PAGES {
+                return Err(refuse_reply(chain));
+            }
             // Only the latest registry tells a new chain from one that the source has invented.
             if let Some(last_chain) = destinations.iter().max()
                 && let Err(error) = self.check_chain(*last_chain).await
@@ -124,14 +135,22 @@ impl Gateway {
             incoming_chains.lock().extend(
                 destinations.into_iter().map(|chain| chain.0).filter(|id| *id < chain_count),
             );
-            let item = self.has_wallet(client, chain, wallet).await?.then_some(((), chain.0));
-            Ok(CursorPage { items: Vec::from_iter(item), next: None })
+            partial_sources.lock().extend(is_partial.then_some(chain.0));
+            let has_wallet = cursor.is_none() && self.has_wallet(client, chain, wallet).await?;
+            // A page has room for all of its chains, so no item's cursor is used.
+            let item = has_wallet.then_some((Default::default(), chain.0));
+            Ok(CursorPage {
+                items: Vec::from_iter(item),
+                next: next.map(|next| (page_index + 1, next)),
+            })
         };
         let page = self.search_chains(search, check_chain).await?;
         let incoming_chains = incoming_chains.lock().iter().copied().collect();
+        let partially_searched_sources = partial_sources.lock().iter().copied().collect();
         Ok(proto::FindWalletResponse {
             chains: page.items,
             incoming_chains,
+            partially_searched_sources,
             next_page_token: format_page_token(page.next),
             unanswered_chains: page.unanswered,
         })

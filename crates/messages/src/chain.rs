@@ -19,9 +19,10 @@ use crate::batch_receipts::{ProveCredits, ProveOperations, ProvenItems};
 use crate::call::define_calls;
 use crate::health::{DeliveryReport, FindGapStart, GetDeliveryReport};
 use crate::listing::{
-    BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, FilterUnclaimed,
-    GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances, ListCertificates,
-    ListExitDestinations, ListExitPositions, ListHistory, ListSenders, ReadExits,
+    BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, ExitDestinations,
+    FilterUnclaimed, GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances,
+    ListCertificates, ListExitDestinations, ListExitPositions, ListHistory, ListSenders, ReadExits,
+    SearchExitDestinations,
 };
 use crate::recovery::GetStartVersion;
 use crate::shared_proofs::SharedProofResults;
@@ -95,6 +96,7 @@ define_calls! {
     GetStartVersion -> RegistryVersion,
     ContinueTransfers -> Vec<EpochTransfers>,
     FindGapStart -> Position,
+    SearchExitDestinations -> ExitDestinations,
 }
 
 impl ChainReply {

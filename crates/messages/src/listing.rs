@@ -128,7 +128,25 @@ pub struct GetAction {
     pub transfer_id: TransferId,
 }
 
-/// Asks a source for the chains on which its recent certified exits pay `recipient`.
+/// A destination, and the position below which the search for its exits continues.
+pub type DestinationCursor = (ChainId, Position);
+
+/// Asks a source for the chains on which its certified exits pay `recipient`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SearchExitDestinations {
+    pub recipient: Address,
+    pub start: Option<DestinationCursor>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ExitDestinations {
+    pub chains: Vec<ChainId>,
+    pub next: Option<DestinationCursor>,
+    /// Whether an old exit that no page examines may have a further destination.
+    pub is_partial: bool,
+}
+
+/// Only earlier node protocols have this call. It keeps its index in the released format.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ListExitDestinations {
     pub recipient: Address,

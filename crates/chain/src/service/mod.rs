@@ -14,8 +14,8 @@ mod shared_proofs;
 mod submissions;
 mod wallet_history;
 
-use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
+use buttonwood_messages::{ApiError, ErrorCode};
 
 pub use self::recency::HeightFetches;
 use crate::epoch_store::EpochStore;
@@ -72,8 +72,12 @@ impl Call<'_> {
                 self.filter_unclaimed(call).await.map(Reply::FilterUnclaimed)
             }
             Request::GetAction(call) => self.get_action(call).await.map(Reply::GetAction),
-            Request::ListExitDestinations(call) => {
-                self.list_exit_destinations(call).await.map(Reply::ListExitDestinations)
+            Request::ListExitDestinations(_) => {
+                let message = "SearchExitDestinations has replaced ListExitDestinations";
+                Err(ApiError::new(ErrorCode::InvalidArgument, message))
+            }
+            Request::SearchExitDestinations(call) => {
+                self.search_exit_destinations(call).await.map(Reply::SearchExitDestinations)
             }
             Request::ListSenders(call) => self.list_senders(call).await.map(Reply::ListSenders),
             Request::ListCertificates(call) => {

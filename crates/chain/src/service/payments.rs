@@ -1,15 +1,19 @@
 //! Reads that need only a transfer's source: what it pays, and on which chains a wallet is paid.
 
-use buttonwood_messages::listing::{GetAction, ListExitDestinations, MAX_PAGE_ITEMS, ReadExits};
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::ApiError;
+use buttonwood_messages::listing::{
+    ExitDestinations, GetAction, MAX_PAGE_ITEMS, ReadExits, SearchExitDestinations,
+};
 use buttonwood_protocol::{Action, Address, ChainId, Position};
 use buttonwood_storage::Direction;
 
 use super::Call;
 use crate::epoch_store::MAX_READ_LOOKUPS;
 
-/// One call fails after reading this many exits whose index tag collides with its wallet's.
-const MAX_COLLISIONS: usize = 64 * MAX_PAGE_ITEMS;
+/// The pages of a search together examine at least this many of the latest certified exits.
+const MIN_EXAMINED_EXITS: u64 = 250_000;
+/// One call returns a cursor after this many index searches past exits with a colliding index tag.
+const MAX_CALL_SEARCHES: usize = 24;
 
 impl Call<'_> {
     /// Waits for no certificate, so it also answers on a paused chain.
@@ -22,71 +26,79 @@ impl Call<'_> {
         Ok(signed.map(|signed| signed.operation.action))
     }
 
-    pub(super) async fn list_exit_destinations(
+    pub(super) async fn search_exit_destinations(
         &self,
-        ListExitDestinations { recipient }: ListExitDestinations,
-    ) -> Result<Vec<ChainId>, ApiError> {
+        SearchExitDestinations { recipient, start }: SearchExitDestinations,
+    ) -> Result<ExitDestinations, ApiError> {
         self.confirm_recency().await?;
-        let end = self.epochs.get_certification().get_certified_header().get_next_position();
+        self.confirm_certified_height().await?;
+        let end = self.epochs.get_certification().get_certified_header().get_next_position().0;
+        let window_start = end.saturating_sub(MIN_EXAMINED_EXITS);
         let chain_count = self.sequencer.chain.context.registry.get().get_chain_count();
-        let chains = Vec::from_iter((0..chain_count).map(ChainId));
-        let (mut destinations, mut collision_count) = (Vec::new(), 0);
-        for chunk in chains.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
+        let (first_chain, first_end) = start.unwrap_or((ChainId(0), Position(end)));
+        let chains = Vec::from_iter((first_chain.0..chain_count).map(ChainId));
+        let (mut page, mut search_count) = (ExitDestinations::default(), 0);
+        for chunk in chains.chunks(MAX_READ_LOOKUPS) {
+            let destinations = chunk.to_vec();
             let candidates =
                 self.epochs.read_archived_snapshot(self.client, chunk.len(), move |state| {
-                    state.wallet_index.find_latest_exits(&state.view, &chunk, recipient)
-                });
-            let candidates = candidates.await?;
-            let positions = candidates.iter().map(|(_, position)| *position);
-            let positions = positions.filter(|position| *position < end).collect();
-            let confirmed = self.read_destinations(recipient, positions).await?;
-            for (destination, _) in candidates {
-                if confirmed.contains(&destination)
-                    || self.has_certified_exit(destination, recipient, &mut collision_count).await?
-                {
-                    destinations.push(destination);
-                }
-            }
-        }
-        Ok(destinations)
-    }
-
-    /// Searches past the exits that are uncertified or another wallet's, and adds the latter to
-    /// `collision_count`. One index search without a match covers all recent exits, so it is the last.
-    async fn has_certified_exit(
-        &self,
-        destination: ChainId,
-        recipient: Address,
-        collision_count: &mut usize,
-    ) -> Result<bool, ApiError> {
-        self.confirm_certified_height().await?;
-        let mut end = self.epochs.get_certification().get_certified_header().get_next_position().0;
-        let mut max_count = 1;
-        while *collision_count < MAX_COLLISIONS {
-            let search =
-                self.epochs.read_archived_snapshot(self.client, MAX_READ_LOOKUPS, move |state| {
-                    let range = (0..end, Direction::Descending);
-                    state.wallet_index.search_exits(
+                    state.wallet_index.find_latest_exits(
                         &state.view,
-                        (destination, recipient),
-                        range,
-                        max_count,
+                        &destinations,
+                        recipient,
+                        window_start,
                     )
                 });
-            let items = search.await?.items;
-            let Some(&oldest_item) = items.last() else { return Ok(false) };
-            let positions = items.iter().copied().map(Position).collect();
-            if self.read_destinations(recipient, positions).await?.contains(&destination) {
-                return Ok(true);
+            let candidates = candidates.await?;
+            let positions = candidates.iter().flat_map(|latest| latest.items.iter().copied());
+            let positions = positions.filter(|position| *position < end).map(Position).collect();
+            let confirmed = self.read_destinations(recipient, positions).await?;
+            for (&destination, latest) in chunk.iter().zip(candidates) {
+                let mut is_paid = confirmed.contains(&destination);
+                // The exits below this are unexamined. The latest one may be uncertified or another wallet's.
+                let mut cursor = match latest.items.is_empty() {
+                    true => latest.stopped_at,
+                    false if destination == first_chain => Some(end.min(first_end.0)),
+                    false => Some(end),
+                };
+                let mut max_count = 1;
+                while let Some(range_end) =
+                    cursor.filter(|position| !is_paid && *position > window_start)
+                {
+                    if search_count == MAX_CALL_SEARCHES {
+                        page.next = Some((destination, Position(range_end)));
+                        return Ok(page);
+                    }
+                    (is_paid, cursor) = self
+                        .search_earlier_exits((destination, recipient), range_end, max_count)
+                        .await?;
+                    (search_count, max_count) =
+                        (search_count + 1, MAX_PAGE_ITEMS.min(10 * max_count));
+                }
+                page.chains.extend(is_paid.then_some(destination));
+                page.is_partial |= !is_paid && cursor.is_some_and(|position| position > 0);
             }
-            *collision_count += items.len();
-            (end, max_count) = (oldest_item, MAX_PAGE_ITEMS.min(2 * max_count));
         }
-        let message = format!(
-            "{collision_count} exits to other wallets have the index tag of {recipient}; list its \
-             unclaimed transfers on chain {destination} instead"
-        );
-        Err(ApiError::new(ErrorCode::Overloaded, message))
+        Ok(page)
+    }
+
+    /// Reads the last `max_count` exits below `range_end` that have the index tag of `key`. Returns whether
+    /// one is to that destination and recipient, and the next `range_end` if earlier ones remain.
+    async fn search_earlier_exits(
+        &self,
+        key: (ChainId, Address),
+        range_end: u64,
+        max_count: usize,
+    ) -> Result<(bool, Option<u64>), ApiError> {
+        let search =
+            self.epochs.read_archived_snapshot(self.client, MAX_READ_LOOKUPS, move |state| {
+                let range = (0..range_end, Direction::Descending);
+                state.wallet_index.search_exits(&state.view, key, range, max_count)
+            });
+        let (matches, (destination, recipient)) = (search.await?, key);
+        let positions = matches.items.into_iter().map(Position).collect();
+        let destinations = self.read_destinations(recipient, positions).await?;
+        Ok((destinations.contains(&destination), matches.stopped_at))
     }
 
     /// Returns the destinations of those exits at `positions` that pay `recipient`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use buttonwood_messages::listing::{EntryId, EntryKind};
 use buttonwood_protocol::{
-    Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, Position, SignedOperation,
+    Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, SignedOperation,
 };
 use buttonwood_storage::{
     Direction, PostingIndex, PostingMatches, PostingQuery, PostingStorage, StorageError, Store,
@@ -138,21 +138,17 @@ impl WalletIndex {
         self.entries.search(view, &query)
     }
 
-    /// Returns the latest exit to `recipient` on each of `destinations` that has a recent one.
+    /// Returns the latest exit to `recipient` for each of `destinations`. See [`PostingIndex::find_latest_items`].
     pub fn find_latest_exits(
         &self,
         view: &StoreView,
         destinations: &[ChainId],
         recipient: Address,
-    ) -> Result<Vec<(ChainId, Position)>, StorageError> {
+        first_required_position: u64,
+    ) -> Result<Vec<PostingMatches>, StorageError> {
         let keys =
             Vec::from_iter(destinations.iter().map(|chain| build_recipient_key(*chain, recipient)));
-        let items = self.recipients.find_latest_items(view, &keys)?;
-        Ok(destinations
-            .iter()
-            .zip(items)
-            .filter_map(|(chain, item)| Some((*chain, Position(item?))))
-            .collect())
+        self.recipients.find_latest_items(view, &keys, first_required_position)
     }
 
     pub fn search_exits(

@@ -208,7 +208,9 @@ impl MockChains {
             }),
             ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
             ChainRequest::ListSenders(_) => ChainReply::ListSenders(build_empty_page()),
-            ChainRequest::ListExitDestinations(_) => ChainReply::ListExitDestinations(Vec::new()),
+            ChainRequest::SearchExitDestinations(_) => {
+                ChainReply::SearchExitDestinations(Default::default())
+            }
             ChainRequest::ListBalances(_) => {
                 let height = self.get_height(chain);
                 ChainReply::ListBalances(BalancePage { balances: build_empty_page(), height })

@@ -274,13 +274,17 @@ async fn a_search_calls_a_chain_closed_only_after_the_registry_is_confirmed() {
 async fn find_wallet_drops_an_unknown_destination_only_after_the_registry_is_confirmed() {
     let server = MockServer::start().await;
     server.rewrite_replies(|chain, reply| match reply {
-        Ok(ChainReply::ListExitDestinations(_)) if chain == ChainId(1) => {
-            Ok(ChainReply::ListExitDestinations(vec![ChainId(2), ChainId(3)]))
+        Ok(ChainReply::SearchExitDestinations(mut page)) if chain == ChainId(1) => {
+            (page.chains, page.is_partial) = (vec![ChainId(2), ChainId(3)], true);
+            Ok(ChainReply::SearchExitDestinations(page))
         }
         reply => reply,
     });
     let request = json!({"wallet": Address([7; 20]).to_string(), "includeIncoming": true});
-    assert_eq!(post_json(&server, "FindWallet", &request).await.1, json!({"incomingChains": [2]}));
+    assert_eq!(
+        post_json(&server, "FindWallet", &request).await.1,
+        json!({"incomingChains": [2], "partiallySearchedSources": [1]})
+    );
     server.lock_state().is_aggregator_down = true;
     let (_, page) = post_json(&server, "FindWallet", &request).await;
     assert_eq!(page["unansweredChains"][0]["chain"], 1, "{page}");

@@ -17,6 +17,7 @@ mod placement;
 mod refusals;
 mod restores;
 mod rotation;
+mod searches;
 mod seeds;
 mod sick_leaders;
 mod silent_nodes;

@@ -6,7 +6,7 @@ use buttonwood_messages::chain::{
     GetClaim, GetClaimProof, GetOperation, ReadEpochs, SubmitOperations,
 };
 use buttonwood_messages::listing::{
-    EntryKind, ListExitDestinations, ListExitPositions, ListHistory, Order,
+    EntryKind, ListExitPositions, ListHistory, Order, SearchExitDestinations,
 };
 use buttonwood_messages::recovery::{GetRecoveryStatus, Halt, ReportCheckpoint};
 use buttonwood_node::{AggregatorCallError, AggregatorClient};
@@ -161,7 +161,7 @@ fn wallet_indexes_in_the_store_give_the_same_pages_and_tokens_or_an_error() {
                     assert_eq!(page.items, [exit.position]);
                     encode(&page)
                 }));
-                let request = ListExitDestinations { recipient };
+                let request = SearchExitDestinations { recipient, start: None };
                 let destinations = client.call_chain(SOURCE, Target::Leader, request).await;
                 pages.push(destinations.map(|destinations| encode(&destinations)));
             }

@@ -141,9 +141,35 @@ fn the_latest_items_of_many_keys_are_found_in_full_and_partial_batches() {
         index.add_item(&mut store, select_storage(item), item, &[select_key(item)])
     });
     let items = index
-        .find_latest_items(&store.get_view(), &["frequent", "uncommon", "the rest", "absent"])
+        .find_latest_items(
+            &store.get_view(),
+            &["frequent", "uncommon", "the rest", "absent"],
+            u64::MAX,
+        )
         .unwrap();
+    let items = Vec::from_iter(items.iter().map(|matches| matches.items.first().copied()));
     assert_eq!(items, [Some(99), Some(20_001), Some(39_999), None]);
+}
+
+#[test]
+fn a_latest_item_behind_a_flooded_bucket_is_found_if_required_and_else_reported_as_unexamined() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_native_store(directory.path());
+    let mut index = PostingIndex::load(&store, PREFIX);
+    let is_in_first_bucket = |key: &[u8; 4]| xxhash_rust::xxh3::xxh3_64(key) as u32 >> 22 == 0;
+    let keys = Vec::from_iter((0..).map(u32::to_be_bytes).filter(is_in_first_bucket).take(1_001));
+    for item in 0..60_000 {
+        let key = if item == 0 { &keys[1_000] } else { &keys[item as usize % 1_000] };
+        index.add_item(&mut store, PostingStorage::TablesAndArchive, item, &[key]);
+    }
+    let [required, optional] = [0, u64::MAX].map(|first_required_item| {
+        index
+            .find_latest_items(&store.get_view(), &keys[1_000..], first_required_item)
+            .unwrap()
+            .remove(0)
+    });
+    assert_eq!(required.items, [0]);
+    assert!(optional.items.is_empty() && optional.stopped_at.is_some(), "{optional:?}");
 }
 
 /// Key 0 is frequent, key 1 only in every third batch, and all others are rare.
@@ -179,7 +205,8 @@ fn archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations(
         let (ranges, view) = ([0..u64::MAX, 99_999..260_000], store.get_view());
         for key in (0..40u32).map(u32::to_be_bytes) {
             let matches = Vec::from_iter((0..first_removed).filter(|it| keys[*it as usize] == key));
-            assert_eq!(index.find_latest_items(&view, &[key]).unwrap(), [matches.last().copied()]);
+            let latest = index.find_latest_items(&view, &[key], u64::MAX).unwrap();
+            assert_eq!(latest[0].items.first(), matches.last());
             let directions = [Direction::Ascending, Direction::Descending];
             for (items, direction) in itertools::iproduct!(ranges.clone(), directions) {
                 let expected = matches.iter().copied().filter(|item| items.contains(item));
