@@ -1,6 +1,6 @@
 //! Limits each chain's authenticated hub calls, and admits each signed call once, so that a copy of
 //! one cannot use up the chain's allowance. Copies of calls that another gateway has answered are
-//! older than the chain's own calls, and old calls get only half of the allowance.
+//! older than the chain's own calls, and old calls have a separate, smaller allowance.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,7 +26,7 @@ pub(crate) struct HubAdmission(Mutex<BTreeMap<ChainId, ChainUsage>>);
 struct ChainUsage {
     key: PublicKey,
     nonces: BTreeSet<HubNonce>,
-    all_calls: Allowance,
+    current_calls: Allowance,
     old_calls: Allowance,
 }
 
@@ -48,8 +48,7 @@ impl Allowance {
     }
 }
 
-/// For the chain's allowance and, if the call is old, for that of old calls.
-pub(crate) type HubPermit = (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
+pub(crate) type HubPermit = OwnedSemaphorePermit;
 
 impl HubAdmission {
     /// `key` is the registry's key of `chain`, and has signed `nonce`.
@@ -63,8 +62,8 @@ impl HubAdmission {
         let usage = chains.entry(chain).or_insert_with(|| ChainUsage {
             key,
             nonces: BTreeSet::new(),
-            all_calls: Allowance::new(CALLS_PER_SECOND, MAX_CONCURRENT_CALLS, now),
-            old_calls: Allowance::new(CALLS_PER_SECOND / 2, MAX_CONCURRENT_CALLS / 2, now),
+            current_calls: Allowance::new(CALLS_PER_SECOND, MAX_CONCURRENT_CALLS, now),
+            old_calls: Allowance::new(CALLS_PER_SECOND / 2, 1, now),
         });
         // The holder of a stolen key may have signed the highest possible nonces.
         if std::mem::replace(&mut usage.key, key) != key {
@@ -81,7 +80,7 @@ impl HubAdmission {
         let refuse_call = || {
             let message = format!(
                 "chain {chain} exceeds {CALLS_PER_SECOND} hub calls a second or \
-                 {MAX_CONCURRENT_CALLS} at once, or half of that with nonces over \
+                 {MAX_CONCURRENT_CALLS} at once, or half that rate or 1 at once with nonces over \
                  {MAX_NONCE_LAG_MS} ms below its highest"
             );
             ApiError::new(ErrorCode::Overloaded, message)
@@ -90,9 +89,8 @@ impl HubAdmission {
             .nonces
             .last()
             .is_some_and(|highest| highest.time_ms - nonce.time_ms > MAX_NONCE_LAG_MS);
-        let old_permit =
-            is_old.then(|| usage.old_calls.try_acquire(now).ok_or_else(refuse_call)).transpose()?;
-        Ok((usage.all_calls.try_acquire(now).ok_or_else(refuse_call)?, old_permit))
+        let allowance = if is_old { &mut usage.old_calls } else { &mut usage.current_calls };
+        allowance.try_acquire(now).ok_or_else(refuse_call)
     }
 }
 
@@ -124,7 +122,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn copies_from_another_gateway_leave_half_of_the_allowance() {
+    async fn copies_from_another_gateway_leave_the_whole_allowance() {
         let admission = HubAdmission::default();
         let start_call = |time_ms| {
             admission.admit_call(ChainId(0), PublicKey([1; 32]), HubNonce { time_ms, random: 0 })
@@ -134,7 +132,7 @@ mod tests {
         assert_eq!(admit_call(&admission, 0, 60_001), None);
         drop(open_copies);
         (4..1_000).for_each(|time_ms| drop(start_call(time_ms)));
-        for time_ms in 60_002..60_050 {
+        for time_ms in 60_002..60_100 {
             assert_eq!(admit_call(&admission, 0, time_ms), None);
         }
     }

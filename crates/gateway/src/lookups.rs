@@ -121,7 +121,7 @@ impl Gateway {
                     false => ExitDestinations::default(),
                 };
             // A lying source could otherwise keep the search from ever reaching the later chains.
-            if next.is_some() && page_index >= MAX_SOURCE_PAGES {
+            if next.is_some() && page_index == MAX_SOURCE_PAGES {
                 return Err(refuse_reply(chain));
             }
             // Only the latest registry tells a new chain from one that the source has invented.

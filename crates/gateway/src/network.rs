@@ -15,6 +15,9 @@ use crate::gateway::{CallResult, Gateway};
 
 /// However many clients ask, fetches of the network status are spaced by at least this.
 pub(crate) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// On a replica's port, each chain of the status adds this to the spacing. Its clients then use about half
+/// of the replica's read budget at the aggregator, and leave the rest to its sequencer.
+const REPLICA_INTERVAL_PER_CHAIN: Duration = Duration::from_millis(1);
 /// After this, network information is answered from what the node knows, so that a client can
 /// connect while the aggregator is down.
 const INFO_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,7 +29,11 @@ impl Gateway {
     /// than a client has already seen.
     pub async fn fetch_network_status(&self) -> Result<Arc<NetworkStatus>, ApiError> {
         let fetch = async { self.backend.fetch_network_status().await.map(Arc::new) };
-        self.status_fetches.run_fetch(fetch).await
+        let interval = match self.backend.get_hub_context() {
+            Some(_) => MIN_STATUS_INTERVAL,
+            None => REPLICA_INTERVAL_PER_CHAIN * self.backend.get_registry().get_chain_count(),
+        };
+        self.status_fetches.run_spaced_fetch(interval, fetch).await
     }
 
     pub async fn fetch_network_health(

@@ -5,12 +5,20 @@
 
 use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::chain::{ClientId, GetExitStatus, GetOperation, OperationStatus};
-use buttonwood_protocol::{Exit, OperationReceipt};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{ChainId, Exit, OperationReceipt};
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
+use crate::admission::Permit;
 use crate::chain_search::CHAIN_TIMEOUT;
 use crate::gateway::{CallResult, Gateway};
+
+/// Waiting statuses share the item limits as one further chain does, so a stalled destination takes no
+/// share of their source.
+const STATUS_ADMISSION_KEY: ChainId = ChainId(u32::MAX);
+/// An output's future and its claim receipt take about twice the memory of an item.
+const ITEMS_PER_OUTPUT: usize = 2;
 
 impl Gateway {
     pub async fn get_transfer_status(
@@ -21,7 +29,9 @@ impl Gateway {
         let allows_partial = request.allow_partial;
         let TransferQuery { source, sender, transfer_id, valid_until_ms } = request.try_into()?;
         let call = GetOperation { sender, transfer_id };
-        let status = match self.call_chain(client, source, 1, call).await? {
+        let status = self.call_chain(client, source, 1, call).await?;
+        let _permit = self.admit_outputs(client, &status)?;
+        let status = match status {
             OperationStatus::Unknown { certified_timestamp_ms } => match valid_until_ms {
                 Some(time_ms) if time_ms < certified_timestamp_ms => TransferStatus::Expired,
                 _ => TransferStatus::Unknown,
@@ -39,6 +49,27 @@ impl Gateway {
             }
         };
         Ok((&status).into())
+    }
+
+    /// Counts a withdrawal's outputs until the slowest is answered. The read of a single one counts itself.
+    fn admit_outputs(
+        &self,
+        client: ClientId,
+        status: &OperationStatus,
+    ) -> Result<Option<Permit>, ApiError> {
+        let OperationStatus::Certified(receipt) = status else { return Ok(None) };
+        let output_count = receipt.get_exits().len();
+        let acquire = || {
+            self.admission.try_acquire(
+                client,
+                STATUS_ADMISSION_KEY,
+                ITEMS_PER_OUTPUT * output_count,
+            )
+        };
+        (output_count > 1).then(acquire).transpose().map_err(|_| {
+            let message = format!("the status of {output_count} more outputs exceeds this client's share of the items in flight");
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
     }
 
     async fn get_partial_status(

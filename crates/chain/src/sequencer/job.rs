@@ -1,10 +1,13 @@
 //! The units of work that pass from the intake to the draft, and their replies.
 
+use std::collections::BTreeMap;
+
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, ClaimBundle, Height, OperationHashes, SignedOperation, TransferId, VerifiedClaims,
+    Action, Address, ClaimBundle, Height, OperationHashes, SignedOperation, TransferId,
+    VerifiedClaims,
 };
 use buttonwood_storage::{IdMatch, UnflushedId};
 use tokio::sync::oneshot;
@@ -56,6 +59,9 @@ pub struct OperationDecisions {
     /// their senders or would be refused without them.
     /// Each has the index of its retriable error in `results`.
     pub deferred_operations: Vec<(usize, VerifiedOperation)>,
+    /// The wallets of the operations that a retry may yet execute, each with its retriable error. No later
+    /// operation on one of them is decided.
+    pub undecided_wallets: BTreeMap<Address, ErrorCode>,
     /// Set by a caller that could not confirm the registry. Each new operation gets this retriable error.
     pub registry_error: Option<ApiError>,
     /// Notified, before any commit, once the executor has decided every operation. It is dropped instead
@@ -96,9 +102,36 @@ impl VerifiedOperation {
     pub fn get_key(&self) -> OperationKey {
         (self.hashes.sender, self.signed.operation.transfer_id)
     }
+
+    /// Returns the wallets whose balance on this chain it can change. The two may be equal.
+    pub fn get_wallets(&self) -> [Address; 2] {
+        match self.signed.operation.action {
+            Action::Transfer { recipient, .. } | Action::Issue { recipient, .. } => {
+                [self.hashes.sender, recipient]
+            }
+            Action::Withdraw { .. } => [self.hashes.sender; 2],
+        }
+    }
 }
 
 impl OperationDecisions {
+    pub fn mark_undecided(&mut self, verified: &VerifiedOperation, error: &ApiError) {
+        self.undecided_wallets.extend(verified.get_wallets().map(|wallet| (wallet, error.code)));
+    }
+
+    /// Fails retriably if deciding `verified` now could overtake an earlier operation of the call.
+    pub fn check_order(&self, verified: &VerifiedOperation) -> Result<(), ApiError> {
+        for wallet in verified.get_wallets() {
+            if let Some(&code) = self.undecided_wallets.get(&wallet) {
+                let message = format!(
+                    "an earlier operation on wallet {wallet} got this error; send both again in order"
+                );
+                return Err(ApiError::new(code, message));
+            }
+        }
+        self.registry_error.clone().map_or(Ok(()), Err)
+    }
+
     pub fn find_retriable_error(&self) -> Option<&ApiError> {
         self.results
             .iter()
@@ -108,12 +141,8 @@ impl OperationDecisions {
 
     /// Returns whether `verified` would change the balance from which a deferred operation pays.
     pub fn affects_deferred_sender(&self, verified: &VerifiedOperation) -> bool {
-        let recipient = match verified.signed.operation.action {
-            Action::Transfer { recipient, .. } | Action::Issue { recipient, .. } => Some(recipient),
-            Action::Withdraw { .. } => None,
-        };
-        let mut senders = self.deferred_operations.iter().map(|(_, it)| it.hashes.sender);
-        senders.any(|sender| sender == verified.hashes.sender || Some(sender) == recipient)
+        let wallets = verified.get_wallets();
+        self.deferred_operations.iter().any(|(_, it)| wallets.contains(&it.hashes.sender))
     }
 
     /// Returns the provisional result of `verified`, which the caller adds to `results` next.

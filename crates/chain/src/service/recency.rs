@@ -31,7 +31,12 @@ impl Call<'_> {
     /// sequencer has acknowledged an epoch that this one takes for uncertified.
     pub(super) async fn confirm_recency(&self) -> Result<(), ApiError> {
         self.confirm_leadership().await?;
-        self.epochs.wait_until_readable(self.sequencer.inherited_height).await
+        let height = self.sequencer.inherited_height;
+        if self.epochs.wait_until_readable(height).await.is_err() {
+            // The hub refuses the chain, so no sequencer has acknowledged more than the aggregator has.
+            Box::pin(self.is_certified(height)).await?;
+        }
+        Ok(())
     }
 
     /// After this, the applied state has every entry that was committed before the call.

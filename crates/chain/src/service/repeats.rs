@@ -50,7 +50,10 @@ impl Call<'_> {
                     new_indexes.push(index);
                     new_operations.push(verified.signed);
                 }
-                Err(error) => decisions.results[index] = Err(error),
+                Err(error) => {
+                    decisions.mark_undecided(&verified, &error);
+                    decisions.results[index] = Err(error);
+                }
             }
         }
         if new_operations.is_empty() {
@@ -60,10 +63,12 @@ impl Call<'_> {
         let (mut job, reply) = OperationJob::new(self.client, new_operations, received_at);
         job.decisions.searched_height = searched_height;
         job.decisions.registry_error = decisions.registry_error.clone();
+        job.decisions.undecided_wallets = decisions.undecided_wallets.clone();
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let later = reply.await.map_err(report_dropped_job)??;
         decisions.required_height = decisions.required_height.max(later.required_height);
         decisions.executed_count += later.executed_count;
+        decisions.undecided_wallets = later.undecided_wallets;
         for (index, result) in new_indexes.iter().zip(later.results) {
             decisions.results[*index] = result;
         }

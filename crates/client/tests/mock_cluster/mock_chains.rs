@@ -208,6 +208,7 @@ impl MockChains {
             }),
             ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
             ChainRequest::ListSenders(_) => ChainReply::ListSenders(build_empty_page()),
+            ChainRequest::GetStartVersion(_) => ChainReply::GetStartVersion(RegistryVersion(0)),
             ChainRequest::SearchExitDestinations(_) => {
                 ChainReply::SearchExitDestinations(Default::default())
             }

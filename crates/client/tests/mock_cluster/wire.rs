@@ -8,6 +8,7 @@ use buttonwood_api::{proto, read_connect_error};
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
 use buttonwood_client::protocol::{Address, ChainId, RegistryChange, RegistryEntry};
 use buttonwood_client::{ApiError, ErrorCode};
+use buttonwood_gateway::GatewaySettings;
 use connectrpc::Protocol;
 use connectrpc::client::{ClientConfig, HttpClient};
 use futures::StreamExt;
@@ -15,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::mock_chains::OVERDRAFT;
+use crate::mock_chains::{MockChains, OVERDRAFT};
 use crate::mock_server::*;
 
 /// Returns the whole response. HTTP/1.0 keeps the response free of chunking.
@@ -322,4 +323,66 @@ async fn the_decoded_lists_of_waiting_calls_count_toward_the_buffered_bytes() {
     let (status, response) = first_response.expect("the gateway admitted every call").unwrap();
     let message = response["message"].as_str().unwrap_or_default();
     assert!(message.contains("this client buffers"), "{status}: {message}");
+}
+
+#[tokio::test]
+async fn waiting_statuses_count_their_answered_outputs_too() {
+    let settings = GatewaySettings { max_items_per_chain: 10_000, ..GatewaySettings::default() };
+    let server = MockServer::start().await.start_peer(settings).await;
+    let (client, mut outputs) = (server.connect().await, vec![build_output(2, 1); 1_000]);
+    outputs[0] = build_output(1, 1);
+    let signed = sign_withdrawal(&client, 0, &outputs).await;
+    let (sender, id) = (signed.compute_sender(), signed.operation.transfer_id);
+    client.submit(signed).await.unwrap();
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    let request = json!({"source": 0, "sender": sender.to_string(), "transferId": id.to_string()});
+    let mut calls = FuturesUnordered::from_iter(
+        (0..4).map(|_| post_json(&server, "GetTransferStatus", &request)),
+    );
+    let (_, body) = calls.next().await.unwrap();
+    assert_eq!(body["details"][0]["debug"]["code"], "OVERLOADED", "{body}");
+}
+
+#[tokio::test]
+async fn searches_skip_a_silent_closed_chain_until_it_answers_a_probe() {
+    let server = MockServer::start().await;
+    for _ in 0..2 {
+        let network = &mut server.lock_chains().network;
+        let change = RegistryChange::SetChainActive { chain: ChainId(1), is_active: false };
+        let entry = RegistryEntry { update: network.sign_update(change), retirement: None };
+        network.registry.apply_entry(entry).unwrap();
+    }
+    server.rewrite_replies(|chain, reply| match chain {
+        ChainId(1) => refuse_call(ErrorCode::Unavailable),
+        _ => reply,
+    });
+    let request = json!({"transferId": TRANSFER_ID});
+    // Only the first search's call stalls. The probes fail.
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    tokio::join!(post_json(&server, "FindTransfers", &request), async {
+        server.wait_for_requests(3).await;
+        server.lock_state().stalled_chains.clear();
+    });
+    let (_, page) = post_json(&server, "FindTransfers", &request).await;
+    assert_eq!(page["unansweredChains"][0]["error"]["code"], "NOT_FOUND", "{page}");
+    let is_query = |request: &&ChainRequest| matches!(request, ChainRequest::ListSenders(_));
+    assert_eq!(server.lock_state().requests.iter().filter(is_query).count(), 3 + 2);
+    server.lock_state().rewrite = None;
+    let recovery = async {
+        while post_json(&server, "FindTransfers", &request).await != (200, json!({})) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), recovery).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replicas_port_spaces_its_status_fetches_by_the_chain_count() {
+    let server = MockServer::start().await;
+    *server.lock_chains() = MockChains::new(400);
+    let started_at = std::time::Instant::now();
+    for _ in 0..4 {
+        assert_eq!(post_json(&server, "GetNetworkStatus", json!({})).await.0, 200);
+    }
+    assert!(started_at.elapsed() >= 3 * Duration::from_millis(400));
 }

@@ -1,9 +1,10 @@
 //! The aggregator refuses a chain's submissions, because the registry has paused it.
 
 use buttonwood_messages::aggregator::GetNetworkStatus;
+use buttonwood_messages::chain::{GetOperation, OperationStatus};
 use buttonwood_protocol::{ClaimMode, GroupId, OperationReceipt, RegistryChange, RegistryVersion};
 use buttonwood_runtime::simulation::SimulatedDisk;
-use buttonwood_simulation::{Cluster, Configuration, Task};
+use buttonwood_simulation::{Cluster, Configuration, Target, Task};
 
 use crate::support::*;
 
@@ -84,4 +85,24 @@ fn a_sequencer_that_loses_its_data_after_a_refusal_resumes_at_the_right_height()
     let resumed = &outcome.epochs[0][refused.committed_height.0 as usize - 1].certificate.header;
     assert_eq!(resumed.compute_hash(), refused.header_hash);
     assert_eq!(count_credits(&outcome, DESTINATION), 3);
+}
+
+#[test]
+fn a_paused_chain_answers_about_certified_history_after_a_failover() {
+    let mut cluster = Cluster::start(Configuration::new(3));
+    let call = cluster.run_as_operator("withdrawing", |client| async move {
+        let signed = sign_withdrawal(&client, 1, ClaimMode::Manual);
+        let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
+        client.submit_operations(vec![signed]).await;
+        GetOperation { sender, transfer_id }
+    });
+    set_active(&mut cluster, 1, false);
+    cluster.simulation.run_for(5 * SECOND);
+    let sequencer = cluster.wait_for_leader(GROUP);
+    cluster.restart_machine(cluster.get_machine(sequencer));
+    cluster.simulation.run_for(20 * SECOND);
+    let status = cluster.run_as_operator("reading", |client| async move {
+        client.call_chain(SOURCE, Target::Leader, call).await
+    });
+    assert!(matches!(status, Ok(OperationStatus::Certified(_))), "{status:?}");
 }

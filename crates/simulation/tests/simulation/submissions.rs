@@ -97,3 +97,21 @@ fn a_repeat_that_the_registry_would_now_refuse_gets_its_receipt_without_the_aggr
     }
     assert_eq!(submit_batch(cluster, vec![new, repeated]), [Some(ErrorCode::Unavailable), None]);
 }
+
+#[test]
+fn only_other_wallets_overtake_a_withdrawal_that_waits_for_quota() {
+    let quota = Quota { exits_per_second: 20, burst_seconds: 2 };
+    let cluster = &mut Cluster::start(Configuration { quota, ..Configuration::new(4) });
+    measure_withdrawal_ms(cluster, 40);
+    let operations = cluster.run_as_operator("signing", |client| async move {
+        let sign_transfer = |sender_index, recipient_index| {
+            let (recipient, token) = (client.get_wallet(recipient_index), get_token(SOURCE));
+            let action = Action::Transfer { recipient, token, amount: Amount(1) };
+            client.sign_action(SOURCE, sender_index, u64::MAX, action)
+        };
+        let withdrawal = sign_withdrawal(&client, 40, ClaimMode::Manual);
+        vec![withdrawal, sign_transfer(1, 2), sign_transfer(0, 1), sign_transfer(1, 2)]
+    });
+    let refusal = Some(ErrorCode::QuotaExceeded);
+    assert_eq!(submit_batch(cluster, operations), [refusal, None, refusal, refusal]);
+}

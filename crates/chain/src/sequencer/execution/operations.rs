@@ -104,11 +104,18 @@ impl Execution<'_> {
         self.executor.refusals.check_signing(&key, operation.valid_until_ms)?;
         // The next certificate brings a later time.
         let expiry = time.check_expiry_is_known(operation.valid_until_ms);
-        expiry.inspect_err(|_| self.executor.draft.status.has_work = true)?;
-        self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)?;
-        if let Some(error) = &decisions.registry_error {
-            return Err(error.clone());
+        let result = expiry
+            .inspect_err(|_| self.executor.draft.status.has_work = true)
+            .and_then(|()| {
+                self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)
+            })
+            .and_then(|()| decisions.check_order(&verified));
+        if let Err(error) = &result
+            && error.is_retriable()
+        {
+            decisions.mark_undecided(&verified, error);
         }
+        result?;
         match self.execute_operation(client, &verified) {
             Ok(()) => {
                 let exit_count = operation.get_outputs().len() as u64;
@@ -116,7 +123,10 @@ impl Execution<'_> {
                 self.record_execution_time();
                 Ok(self.executor.draft.push_operation(verified))
             }
-            Err(error) if error.is_retriable() => Err(error),
+            Err(error) if error.is_retriable() => {
+                decisions.mark_undecided(&verified, &error);
+                Err(error)
+            }
             // A deferred operation before it may yet fund it, or create its token.
             Err(_) if !decisions.deferred_operations.is_empty() => {
                 Err(decisions.defer_operation(verified))
