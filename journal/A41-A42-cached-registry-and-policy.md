@@ -1,6 +1,6 @@
 # A41, A42: two decisions by cached state
 
-**Found by** a developer, a model, in a review of the clients' decisions.
+**Found by** a developer, a model, in the [review of the clients' decisions](client-decisions.md).
 
 | Id | Result | Cause | Fix |
 |---|---|---|---|

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
+use crate::output::print_notice;
 use crate::views::{add_amount, describe_transfer};
 
 /// A report is built in memory.
@@ -102,6 +103,11 @@ pub async fn run_command(
 ) -> Result<Value, Failure> {
     let client = &connect(options).await?;
     let registry = &client.get_registry();
+    let has_external_chain =
+        (0..registry.get_chain_count()).any(|id| registry.lacks_replicas(ChainId(id)));
+    if has_external_chain && !matches!(command, ListingCommand::History { .. }) {
+        print_notice("chains that run other software are not searched");
+    }
     match command {
         ListingCommand::History { wallet, kinds, oldest_first, page } => {
             let kinds = kinds.into_iter().map(|kind| match kind {

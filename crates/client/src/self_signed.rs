@@ -7,7 +7,9 @@ use std::sync::Arc;
 use buttonwood_api::field::decode_field;
 use buttonwood_api::{NetworkInfo, proto};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{NetworkId, PublicKey, Registry, SignedTlsCertificate};
+use buttonwood_protocol::{
+    NetworkId, PublicKey, Registry, SignedTlsCertificate, TlsCertificateError,
+};
 use connectrpc::http::Uri;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -114,7 +116,13 @@ fn verify_certificate(
 ) -> Result<(), Failure> {
     let (host, port) = get_host_and_port(uri);
     let verdict = signed.verify(registry, host, port);
-    verdict.map_err(|error| Failure::new(ErrorCode::InvalidArgument, error))?;
+    verdict.map_err(|error| match error {
+        // During a rotation, an honest node learns of the new key before it gets its new record.
+        TlsCertificateError::InvalidRecordSignature(_) => {
+            Failure::new(ErrorCode::Unavailable, error)
+        }
+        _ => Failure::new(ErrorCode::InvalidArgument, error),
+    })?;
     if !is_limited_to_host(&signed.certificate, host) {
         let node = signed.record.record.node;
         let message =

@@ -170,11 +170,14 @@ async fn a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retir
     // The command line knows of the rotation from the deployment's registry.
     fs::write(registry_file, registry_bytes).unwrap();
     for command in ["tls-certificates", "token list"] {
-        let outcome = run(root, &format!("{command} --deployment . --json --url {}", urls[0]));
-        outcome.expect_error(2, "INVALID_ARGUMENT", "is not signed by the operator's current key");
+        let outcome = run(
+            root,
+            &format!("{command} --deployment . --json --timeout-seconds 20 --url {}", urls[0]),
+        );
+        outcome.expect_error(4, "UNAVAILABLE", "is not signed by the operator's current key");
     }
     // Or from a later server in its list.
     let command =
         format!("tls-certificates --network {network} --json --url {}", urls.join(" --url "));
-    run(root, &command).expect_error(2, "INVALID_ARGUMENT", "the operator's current key");
+    run(root, &command).expect_error(4, "UNAVAILABLE", "the operator's current key");
 }

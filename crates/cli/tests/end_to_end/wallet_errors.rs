@@ -111,6 +111,8 @@ async fn an_external_output_does_not_end_the_wait_for_the_others() {
 
     let listing = format!("unclaimed --chain 0 --role sender {}", network.alice.get_address());
     assert!(network.run(&listing).expect_text().contains("runs other software"));
+    let search = network.run(&format!("find-transfer {}", generate_transfer_id()));
+    assert!(search.stderr.contains("are not searched"), "{search:?}");
 }
 
 #[tokio::test]

@@ -15,6 +15,8 @@ const RETRY_INTERVAL_MS = 3_000;
 /** A search asks every chain, so the interval between its repeats grows to this. */
 const MAX_SEARCH_INTERVAL_MS = 15_000;
 const SEARCH_INTERVAL_FACTOR = 1.25;
+const SEARCH_SCOPE_NOTE =
+  "Chains that run other software are not searched. Ask their operators about transfers that were sent there.";
 
 function createProgress() {
   return createElement("p", { class: "muted", role: "status" }, "Loading…");
@@ -100,10 +102,11 @@ function createIncompleteWarning(errors) {
  * @param {string} [listing.emptyAdvice] Shown while there is no item, even in an incomplete search.
  * @param {number} listing.pageSize One load reads pages until it has this many more items.
  * @param {boolean} [listing.waitsForItems] Whether it also searches again while it has none.
+ * @param {boolean} [listing.searchesChains] Whether any chain may hold items, even one without the API.
  */
 export function createPagedView(
   signal,
-  { fetchPage, render, emptyText, emptyAdvice, pageSize, waitsForItems },
+  { fetchPage, render, emptyText, emptyAdvice, pageSize, waitsForItems, searchesChains },
 ) {
   /** @typedef {{ items: Item[], errors: Map<number, ChainError>, pageToken: string }} Search */
   /** @type {() => Search} */
@@ -120,6 +123,7 @@ export function createPagedView(
     patchChildren(content, [
       ...(items.length > 0 ? render(items) : [emptyNote]),
       ...(errors.size > 0 ? [createIncompleteWarning(errors)] : []),
+      ...(searchesChains ? [createNote(SEARCH_SCOPE_NOTE)] : []),
     ]);
   }
   /** @type {(search: Search, itemCount: number) => Promise<void>} */

@@ -267,7 +267,8 @@ export function createTransferSearchPage(transferId, signal) {
         ),
       ];
     },
-    emptyText: "No chain has a transfer with this id.",
+    emptyText: "No searched chain has a transfer with this id.",
+    searchesChains: true,
     emptyAdvice: NOT_FOUND_ADVICE,
   });
   return [createHeading(transferId), matches, onlyMatchStatus];

@@ -124,7 +124,8 @@ function createUnclaimedSections(account, role, signal) {
             ),
       ];
     },
-    emptyText: "None.",
+    emptyText: isSender ? "None." : "None from the searched chains.",
+    searchesChains: !isSender,
   });
   const title = `Unclaimed transfers ${isSender ? "from" : "to"} this wallet on chain ${account.chain}`;
   return [createSection(title, view), unknownOutcomes];
@@ -238,7 +239,9 @@ function createWalletSections(wallet, requestedChain, signal) {
       });
       return [createElement("div", { class: "row choices" }, ...links)];
     },
-    emptyText: "This wallet has no balance, history or recent incoming transfer on any chain.",
+    emptyText:
+      "This wallet has no balance, history or recent incoming transfer on any searched chain.",
+    searchesChains: true,
   });
   const form = createNumberForm("Another chain", 0, getRoute);
   const hint = "An old unclaimed transfer may wait for the wallet on a chain that is not listed.";

@@ -141,7 +141,7 @@ test("a search follows a manual transfer until it settles", async (context) => {
   await page.goBack();
   assert.equal(page.url(), walletUrl);
   await waitForText(findSection(page, "Balances on chain 1"), "1,234.000001 DEV0");
-  await waitForText(findSection(page, "Unclaimed transfers to"), "None.");
+  await waitForText(findSection(page, "Unclaimed transfers to"), "None from the searched chains.");
   await findSection(page, "History").locator("td a").first().click();
   const sharedPage = await openPage(context, new URL(page.url()).hash);
   await waitForText(findSection(sharedPage, "Outputs"), "1,234.000001 DEV0");
@@ -232,7 +232,7 @@ test("a search for a UUID that is not found warns, and updates when it arrives",
   const transferId = generateTransferId();
   const page = await openPage(context);
   await submitSearch(page, transferId.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"));
-  await waitForText(page, /^No chain has a transfer with this id.*do not pay again/);
+  await waitForText(page, /^No searched chain has a transfer with this id.*do not pay again/);
   await submitAction(0, buildWithdrawal(alice.address, [7_000_000n], "automatic"), transferId);
   await waitForText(findSection(page, "Outputs"), "7 DEV0");
 });
@@ -308,7 +308,7 @@ test("a paused or dead chain is listed as a problem, and a search says that it i
   await runWhileSuspended(CHAIN_2_REPLICAS, async () => {
     const page = await openPage(context, `#/transfer/${"0".repeat(32)}`);
     await waitForText(page, /incomplete: chains? (\d, )*2 did not answer/);
-    assert.equal(await page.getByText("No chain has").count(), 0);
+    assert.equal(await page.getByText("No searched chain has").count(), 0);
     await waitForText(problems, /no certificate for \d+ s; replica 0 is unreachable/);
     await overview.getByRole("link", { name: "Chain 2: behind" }).waitFor();
   });

@@ -114,7 +114,7 @@ test("a search without the aggregator shows what it has, and then completes", as
     await waitForText(page, /^Nothing found so far.*do not pay again/);
     await waitForText(page, /cannot ask the aggregator.*Trying again/);
   });
-  await waitForText(page, "No chain has a transfer with this id");
+  await waitForText(page, "No searched chain has a transfer with this id");
 });
 
 test("a closed source's transfers are found while its replicas run", async (context) => {
@@ -161,4 +161,12 @@ test("a closed chain that is gone is called closed, and a search keeps its advic
   await waitForText(page, /^Nothing found so far.*do not pay again/);
   await submitSearch(page, alice.address);
   await waitForText(findSection(page, "Chains"), /chain 5 is closed and cannot be read\.$/);
+});
+
+test("each search says that it omits chains that run other software", async (context) => {
+  const note = "Chains that run other software are not searched";
+  await waitForText(await openPage(context, `#/transfer/${generateTransferId()}`), note);
+  const page = await openPage(context, `#/wallet/${await generateAddress()}?chain=0`);
+  for (const name of ["Chains", "Unclaimed transfers to"])
+    await waitForText(findSection(page, name), note);
 });
