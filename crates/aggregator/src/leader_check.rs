@@ -1,20 +1,22 @@
 //! Tests whether this replica reaches the nodes that call the aggregator's leader.
 
-use buttonwood_node::PoolProbe;
+use buttonwood_node::{NodeContext, PoolProbe, RegistryCache};
 use buttonwood_protocol::NodeId;
 use buttonwood_replication::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
 use buttonwood_runtime::BoxFuture;
-use buttonwood_transport::Endpoint;
 
 /// One chain replica suffices: a sequencer that alone cannot reach the leader hands over itself.
 pub struct CallerCheck {
     chains: PoolProbe,
+    checkers: PoolProbe,
     gateways: PoolProbe,
+    registry: RegistryCache,
 }
 
 impl CallerCheck {
-    pub fn new(endpoint: &Endpoint) -> Self {
-        Self { chains: PoolProbe::new(endpoint), gateways: PoolProbe::new(endpoint) }
+    pub fn new(context: &NodeContext) -> Self {
+        let [chains, checkers, gateways] = [(); 3].map(|()| PoolProbe::new(&context.endpoint));
+        Self { chains, checkers, gateways, registry: context.registry.clone() }
     }
 }
 
@@ -26,13 +28,16 @@ impl LeaderCheck for CallerCheck {
 
     fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>> {
         Box::pin(async {
-            let (has_chain, has_gateway) = tokio::join!(
+            let registry = self.registry.get();
+            let (has_chain, has_checkers, has_gateway) = tokio::join!(
                 self.chains.reaches_any(|node| node.get_chain().is_some(), MAX_LEADER_CHECK_TIME),
+                self.checkers.reaches_checkers(&registry, MAX_LEADER_CHECK_TIME),
                 self.gateways
                     .reaches_any(|node| matches!(node, NodeId::Gateway(_)), MAX_LEADER_CHECK_TIME)
             );
             LeaderNeed::list_missing([
                 (LeaderNeed::Chains, has_chain),
+                (LeaderNeed::Checkers, has_checkers),
                 (LeaderNeed::Gateways, has_gateway),
             ])
         })

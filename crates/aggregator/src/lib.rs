@@ -105,7 +105,7 @@ pub async fn start(
         tokio::spawn(aggregator.clone().backfill_prefixes());
     }
     aggregator.clone().start_serving(endpoint);
-    tokio::spawn(replica.clone().use_leader_check(Arc::new(CallerCheck::new(endpoint))));
+    tokio::spawn(replica.clone().use_leader_check(Arc::new(CallerCheck::new(&context))));
     tokio::spawn(async move { replica.serve_admin(false, || async { Ok(()) }).await });
     Ok(AggregatorHandle(aggregator))
 }

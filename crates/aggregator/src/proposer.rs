@@ -258,6 +258,8 @@ impl Proposer {
                     Decision::Reply(result) => {
                         if let Err(error) = &result
                             && !is_out_of_order(&verified, error)
+                            // Every change of leader causes it.
+                            && *error != AggregatorError::UnconfirmedClaims
                         {
                             let chain = verified.submission.chain;
                             aggregator.lock_refusals().insert(chain, error.clone());

@@ -88,6 +88,7 @@ fn check_header(
         Verdict { is_attested: false, .. } => {
             Err(AggregatorError::InsufficientAttestations(version))
         }
+        Verdict { has_unconfirmed_claims: true, .. } => Err(AggregatorError::UnconfirmedClaims),
         _ => Ok(()),
     }
 }

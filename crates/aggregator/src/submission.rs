@@ -25,6 +25,8 @@ pub struct Verdict {
     pub header_hash: Hash,
     pub is_signed: bool,
     pub is_attested: bool,
+    /// The header credits exits, and this process has not found their checkpoints in its log.
+    pub has_unconfirmed_claims: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -112,7 +114,7 @@ pub fn verify_submissions(
     let mut header_checks = header_checks.into_iter();
     let build_verified = |submission: Submission| {
         let (mut verdicts, mut has_invalid_signature) = (Vec::new(), false);
-        for (header_hash, range) in header_checks.by_ref().take(submission.headers.len()) {
+        for (attested, (header_hash, range)) in submission.headers.iter().zip(&mut header_checks) {
             let results = &results[range];
             has_invalid_signature |= results.contains(&false);
             let is_signed = results.first() == Some(&true);
@@ -121,6 +123,7 @@ pub fn verify_submissions(
                 header_hash,
                 is_signed,
                 is_attested: valid_count >= threshold,
+                has_unconfirmed_claims: attested.signed.header.claim_count > 0,
             });
         }
         let registry_version = registry.get_version();

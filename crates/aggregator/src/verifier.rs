@@ -4,13 +4,13 @@
 //! One invalid signature makes its whole batch fall back to single verification. So a chain that
 //! sends one is quarantined: for a while its submissions share a second task only with such chains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, Certifications};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{ChainId, Registry};
+use buttonwood_protocol::{ChainId, Hash, Registry};
 use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ const CHAINS_PER_SUBMISSION: usize = 20;
 const SMALL_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const ESTIMATED_HEADER_COST: Duration = Duration::from_micros(50);
 const QUARANTINE_DURATION: Duration = Duration::from_secs(60);
+/// For each chain.
+const MAX_CONFIRMED_HEADERS: usize = 2 * MAX_UNSTORED_EPOCHS as usize;
 
 type QueuedSubmission = (Submission, ReplySender<Certifications>);
 
@@ -61,6 +63,9 @@ impl Queues {
 
 pub struct Verifier {
     queues: Mutex<Queues>,
+    /// The headers whose claims this process has confirmed, oldest first. It is not stored, so no
+    /// rollback of the log keeps it. The keys come from checkers, which name only registered chains.
+    confirmed_headers: Mutex<BTreeMap<ChainId, VecDeque<Hash>>>,
     min_interval: Duration,
     /// By [`Lane`].
     wakeups: [Notify; 2],
@@ -75,7 +80,8 @@ impl Verifier {
     ) -> Arc<Self> {
         let lanes = [(); 2].map(|()| FairQueue::new(QUEUE_LIMITS));
         let queues = Mutex::new(Queues { registry, lanes, quarantined_until: BTreeMap::new() });
-        let verifier = Arc::new(Self { queues, min_interval, wakeups: Default::default() });
+        let (confirmed_headers, wakeups) = Default::default();
+        let verifier = Arc::new(Self { queues, confirmed_headers, min_interval, wakeups });
         for lane in [Lane::Regular, Lane::Quarantine] {
             tokio::spawn(verifier.clone().run_lane(lane, host.clone(), output.clone()));
         }
@@ -88,6 +94,24 @@ impl Verifier {
 
     pub fn set_registry(&self, registry: &Arc<Registry>) {
         self.queues.lock().registry = registry.clone();
+    }
+
+    pub fn confirm_header(&self, chain: ChainId, header_hash: Hash) {
+        let mut confirmed_headers = self.confirmed_headers.lock();
+        let hashes = confirmed_headers.entry(chain).or_default();
+        hashes.retain(|hash| *hash != header_hash);
+        if hashes.len() == MAX_CONFIRMED_HEADERS {
+            hashes.pop_front();
+        }
+        hashes.push_back(header_hash);
+    }
+
+    fn apply_confirmations(&self, verified: &mut VerifiedSubmission) {
+        if let Some(hashes) = self.confirmed_headers.lock().get(&verified.submission.chain) {
+            for verdict in verified.verdicts.iter_mut().filter(|it| it.has_unconfirmed_claims) {
+                verdict.has_unconfirmed_claims = !hashes.contains(&verdict.header_hash);
+            }
+        }
     }
 
     /// Replies [`AggregatorError::Overloaded`] if the chain's queue is full.
@@ -168,7 +192,8 @@ impl Verifier {
             let results =
                 join_all(Vec::from_iter(batches.map(|batch| self.verify_batch(&host, batch))));
             let mut requests = Vec::new();
-            for (verified, reply) in results.await.into_iter().flatten() {
+            for (mut verified, reply) in results.await.into_iter().flatten() {
+                self.apply_confirmations(&mut verified);
                 if verified.has_invalid_signature {
                     let until = started_at + QUARANTINE_DURATION;
                     self.queues.lock().quarantined_until.insert(verified.submission.chain, until);

@@ -49,10 +49,7 @@ impl SequencerCheck {
 
     async fn reaches_enough_checkers(&self) -> bool {
         let registry = self.handle.chain.context.registry.get();
-        let threshold = usize::from(registry.get_attestation_threshold());
-        let nodes =
-            Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0)));
-        self.checkers.reaches_enough(nodes, threshold, MAX_LEADER_CHECK_TIME).await
+        self.checkers.reaches_checkers(&registry, MAX_LEADER_CHECK_TIME).await
     }
 
     async fn probe_pools(&self) -> (bool, bool) {

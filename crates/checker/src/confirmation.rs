@@ -50,8 +50,8 @@ impl Entries {
 }
 
 impl ConfirmationCache {
-    /// Caches each new checkpoint, for ever. A prompt claim then waits neither for a call nor for the
-    /// detection of a failed leader.
+    /// Caches each new checkpoint, for ever. A prompt claim then needs only a small call, and does not
+    /// wait for the detection of a failed leader.
     pub async fn follow_checkpoints(&self, context: &NodeContext) {
         let mut after_sequence = 0;
         loop {
@@ -70,12 +70,16 @@ impl ConfirmationCache {
     }
 
     /// Succeeds if the aggregator's log holds all `checkpoints`, which a witness of `chain` cites.
+    /// Its leader then accepts the header with `header_hash`.
     pub async fn confirm_checkpoints(
         &self,
         context: &NodeContext,
         chain: ChainId,
+        header_hash: Hash,
         mut checkpoints: Vec<SignedCheckpoint>,
     ) -> Result<(), CheckError> {
+        checkpoints.sort_by_key(|signed| signed.checkpoint.sequence);
+        let Some(latest) = checkpoints.pop() else { return Ok(()) };
         let requested_at = context.get_host().get_local_time();
         {
             let mut entries = self.0.lock();
@@ -83,8 +87,12 @@ impl ConfirmationCache {
             checkpoints
                 .retain(|signed| !entries.hashes.contains(&signed.checkpoint.compute_hash()));
         }
-        for batch in checkpoints.chunks(MAX_CONFIRMED_CHECKPOINTS) {
-            let call = ConfirmCheckpoints { chain, checkpoints: batch.to_vec() };
+        // Even if it is cached: a rollback during the calls that loses any checkpoint loses this one.
+        checkpoints.push(latest);
+        let mut batches = checkpoints.chunks(MAX_CONFIRMED_CHECKPOINTS).peekable();
+        while let Some(batch) = batches.next() {
+            let header_hash = batches.peek().is_none().then_some(header_hash);
+            let call = ConfirmCheckpoints { chain, checkpoints: batch.to_vec(), header_hash };
             let result = context.aggregator.call(call).await;
             result.map_err(|error| CheckError::UnconfirmedCheckpoint(error.to_string()))?;
             for signed in batch {

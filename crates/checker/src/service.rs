@@ -11,8 +11,8 @@ use buttonwood_messages::checker::{
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckerId, CheckpointCache, HubAuthorization, HubMethod, NodeRecord,
-    Registry, RegistryVersion, SecretKey, SignedCheckpoint, Witness, WitnessError,
+    Attestation, ChainId, CheckerId, CheckpointCache, Hash, HubAuthorization, HubMethod,
+    NodeRecord, Registry, RegistryVersion, SecretKey, SignedCheckpoint, Witness, WitnessError,
     verify_witness_cached,
 };
 use buttonwood_runtime::{BoxFuture, FairSemaphore, FairSemaphoreLimits};
@@ -44,6 +44,7 @@ const MIN_JOB_BYTES: u64 = 2 << 10;
 /// `attestation` may leave this process only once the aggregator has confirmed `checkpoints`.
 struct PendingAttestation {
     attestation: Attestation,
+    header_hash: Hash,
     checkpoints: Vec<SignedCheckpoint>,
 }
 
@@ -163,7 +164,7 @@ impl Checker {
         self.fetch_registry(request.minimum_registry_version).await?;
         self.refresh_registry_if_inactive().await;
         // A fetch holds no worker. One suffices, because it yields the aggregator's latest version.
-        let PendingAttestation { attestation, checkpoints } =
+        let PendingAttestation { attestation, header_hash, checkpoints } =
             match self.schedule_check(chain, &request).await {
                 Err(CheckError::UnknownRegistryVersion(version)) => {
                     self.fetch_registry(version).await?;
@@ -173,7 +174,9 @@ impl Checker {
             }?;
         // The queues' limits no longer count the witness.
         drop(request);
-        self.confirmations.confirm_checkpoints(&self.context, chain, checkpoints).await?;
+        self.confirmations
+            .confirm_checkpoints(&self.context, chain, header_hash, checkpoints)
+            .await?;
         Ok(attestation)
     }
 
@@ -238,6 +241,7 @@ impl Checker {
         let network = registry.get_network();
         Ok(PendingAttestation {
             attestation: Attestation::sign(&header_hash, checker, registry_version, network, &key),
+            header_hash,
             checkpoints: witness.input.claims.iter().map(|claims| claims.checkpoint).collect(),
         })
     }

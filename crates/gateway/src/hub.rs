@@ -116,8 +116,8 @@ fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
             UnknownChain(_) => ErrorCode::UnknownChain,
             InactiveChain(_) | Halted(_) => ErrorCode::ChainStopped,
             InvalidSignature(_) => ErrorCode::InvalidSignature,
-            // The registry has changed since the check, so a new check succeeds.
-            InsufficientAttestations(_) => ErrorCode::UnknownRegistryVersion,
+            // The registry or the leader has changed since the check, so a new check succeeds.
+            InsufficientAttestations(_) | UnconfirmedClaims => ErrorCode::UnknownRegistryVersion,
             InvalidRequest(_)
             | NotNextHeader { .. }
             | Equivocation { .. }

@@ -244,6 +244,11 @@ pub enum AggregatorError {
     /// Retriable. The cause names a missing, altered or unreachable object.
     #[error("it cannot read a stored checkpoint: {0}")]
     Unavailable(String),
+    #[error(
+        "the aggregator's current leader has not confirmed the checkpoints of the header's claims; \
+         have its witness checked again"
+    )]
+    UnconfirmedClaims,
 }
 
 impl AggregatorError {
@@ -265,6 +270,7 @@ impl AggregatorError {
             Self::Halted(_) => "halted",
             Self::LostHistory(_) => "lost_history",
             Self::Unavailable(_) => "unavailable",
+            Self::UnconfirmedClaims => "unconfirmed_claims",
         }
     }
 }

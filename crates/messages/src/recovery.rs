@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{ChainId, Height, RegistryUpdate, RegistryVersion, SignedCheckpoint};
+use buttonwood_protocol::{
+    ChainId, Hash, Height, RegistryUpdate, RegistryVersion, SignedCheckpoint,
+};
 
 /// A sequencer answers reads for this long after it last found its registry to be current.
 pub const HISTORY_LEASE_DURATION: Duration = Duration::from_secs(2);
@@ -67,6 +69,9 @@ pub const MAX_CONFIRMED_CHECKPOINTS: usize = 512;
 pub struct ConfirmCheckpoints {
     pub chain: ChainId,
     pub checkpoints: Vec<SignedCheckpoint>,
+    /// In the last call for a witness, the hash of its header. An aggregator process certifies a
+    /// header with claims only after such a call, because an attestation outlives a rollback.
+    pub header_hash: Option<Hash>,
 }
 
 /// Only for a checker. Asks for the sequence and hash of each of the latest checkpoints above

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_protocol::NodeId;
+use buttonwood_protocol::{NodeId, Registry};
 use buttonwood_transport::{Endpoint, RpcClient, Service};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -61,6 +61,14 @@ impl PoolProbe {
         let mut nodes = self.endpoint.get_directory().list_nodes();
         nodes.retain(is_member);
         self.reaches_enough(nodes, 1, max_duration).await
+    }
+
+    /// [`Self::reaches_enough`] for the attestation threshold of the active checkers of `registry`.
+    pub async fn reaches_checkers(&self, registry: &Registry, max_duration: Duration) -> bool {
+        let threshold = usize::from(registry.get_attestation_threshold());
+        let nodes =
+            Vec::from_iter(registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0)));
+        self.reaches_enough(nodes, threshold, max_duration).await
     }
 
     /// Returns whether `required_count` of `nodes` answer within `max_duration`, or have answered the

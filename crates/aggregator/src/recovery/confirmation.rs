@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_messages::recovery::ConfirmCheckpoints;
-use buttonwood_protocol::{GroupId, Hash, NodeId, REPLICA_COUNT};
+use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, REPLICA_COUNT, SignedCheckpoint};
 use tokio::time::{sleep, timeout};
 
 use crate::service::{Aggregator, build_redirect};
@@ -54,7 +54,27 @@ impl Aggregator {
 
     pub async fn confirm_checkpoints(
         &self,
-        ConfirmCheckpoints { chain, checkpoints }: ConfirmCheckpoints,
+        ConfirmCheckpoints { chain, mut checkpoints, header_hash }: ConfirmCheckpoints,
+    ) -> Result<(), AggregatorError> {
+        let recent_hashes = self.replica.lock_state().await.machine.recent_hashes.clone();
+        checkpoints.retain(|SignedCheckpoint { checkpoint, .. }| {
+            !recent_hashes.iter().any(|(sequence, hash)| {
+                *sequence == checkpoint.sequence && *hash == checkpoint.compute_hash()
+            })
+        });
+        if !checkpoints.is_empty() {
+            self.confirm_stored_checkpoints(chain, checkpoints).await?;
+        }
+        if let Some(header_hash) = header_hash {
+            self.verifier.confirm_header(chain, header_hash);
+        }
+        Ok(())
+    }
+
+    async fn confirm_stored_checkpoints(
+        &self,
+        chain: ChainId,
+        checkpoints: Vec<SignedCheckpoint>,
     ) -> Result<(), AggregatorError> {
         // A budget for each chain, under an unused replica index, so that none exhausts a checker's.
         let payer = NodeId::Replica { group: GroupId::Chain(chain), index: REPLICA_COUNT + 1 };

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use buttonwood_messages::Call;
 use buttonwood_messages::aggregator::*;
+use buttonwood_messages::recovery::ConfirmCheckpoints;
 use buttonwood_node::{AggregatorCallError, AggregatorClient, NodeContext};
 use buttonwood_protocol::*;
 use buttonwood_replication::initialize_group;
@@ -22,6 +23,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The aggregator's clients are never dialled.
 const UNUSED_ADDRESS: &str = "127.0.0.1:0";
+const CHECKER: NodeId = NodeId::Checker(0);
 
 struct Cluster {
     /// By replica index, with `None` for a killed replica.
@@ -53,7 +55,7 @@ impl Cluster {
         }
         let clients =
             [(0, 0), (0, 1), (1, 0)].map(|(chain, index)| get_chain_replica(chain, index));
-        for node in clients.into_iter().chain([NodeId::Operator, NodeId::Gateway(0)]) {
+        for node in clients.into_iter().chain([NodeId::Operator, NodeId::Gateway(0), CHECKER]) {
             network.add_node(node, 0, UNUSED_ADDRESS);
         }
         let mut replicas = Vec::new();
@@ -333,4 +335,31 @@ fn flood_of_refused_requests_is_held_to_its_byte_budget_while_another_chain_cert
         // A burst of 4 MiB, and then as much each second.
         assert!(started_at.elapsed() >= Duration::from_secs(2), "{:?}", started_at.elapsed());
     });
+}
+
+#[test]
+fn an_attested_header_with_claims_is_certified_only_by_a_process_that_has_confirmed_them() {
+    let mut cluster = Cluster::start(AggregatorSettings::default());
+    let (sequencer, mut headers) = (get_chain_replica(0, 0), build_headers(0, 2));
+    headers[1].claim_count = 1;
+    let submit_header = |cluster: &Cluster, index| {
+        let call = cluster.call_leader(sequencer, build_call(&headers[index..=index]));
+        cluster.run_client(call).map(|reply| reply.value.inclusions[0].checkpoint)
+    };
+    let confirm_header = |cluster: &Cluster, checkpoint| {
+        let (checkpoints, header_hash) = (vec![checkpoint], Some(headers[1].compute_hash()));
+        let call = ConfirmCheckpoints { chain: ChainId(0), checkpoints, header_hash };
+        cluster.run_client(cluster.call_leader(CHECKER, call))
+    };
+    let stored = submit_header(&cluster, 0).unwrap();
+    let mut missing = stored;
+    missing.checkpoint.time_ms += 1;
+    confirm_header(&cluster, missing).unwrap_err();
+    assert_eq!(submit_header(&cluster, 1), Err(AggregatorError::UnconfirmedClaims));
+
+    confirm_header(&cluster, stored).unwrap();
+    cluster.kill_leader();
+    assert_eq!(submit_header(&cluster, 1), Err(AggregatorError::UnconfirmedClaims));
+    confirm_header(&cluster, stored).unwrap();
+    submit_header(&cluster, 1).unwrap();
 }

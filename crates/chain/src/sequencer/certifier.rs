@@ -50,8 +50,8 @@ pub async fn run_certifier(
     }
 }
 
-/// Runs until the hub refuses an epoch, or, returning `None`, until the registry changes, which may
-/// void the attestations that it holds.
+/// Runs until the hub refuses an epoch, or, returning `None`, until the registry or the aggregator's
+/// leader changes, which may void the attestations that it holds.
 async fn certify_epochs(
     sequencer: &Sequencer,
     collector: &mut AttestationCollector<'_>,
@@ -62,6 +62,7 @@ async fn certify_epochs(
     let registry_version = registry.borrow_and_update().get_version();
     collector.update_checkers().await;
     let mut certification = sequencer.certification.subscribe();
+    let start_height = certification.borrow().get_certified_height();
     let (mut attesting, mut submissions) = (FuturesOrdered::new(), FuturesOrdered::new());
     let mut attested = VecDeque::<AttestedHeader>::new();
     // The first `sent_count` of `attested` are in `submissions`, each in one call.
@@ -97,6 +98,13 @@ async fn certify_epochs(
                         (submissions, sent_count) = (FuturesOrdered::new(), 0);
                     }
                     record_certifications(sequencer, certified, first_height, reply).await;
+                }
+                Err(AggregatorCallError::Refused(AggregatorError::UnconfirmedClaims)) => {
+                    // Without progress since the last check, the checker may reach a deposed leader.
+                    if certification.borrow().get_certified_height() == start_height {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                    return Ok(None);
                 }
                 Err(error) => {
                     (submissions, sent_count) = (FuturesOrdered::new(), 0);
@@ -185,7 +193,7 @@ fn classify_error(
             | LostHistory(_)
             | FutureTimestamp { .. },
         ) => Err(Interruption::Conflict(cause)),
-        AggregatorCallError::Refused(Overloaded) => Ok(None),
+        AggregatorCallError::Refused(Overloaded | UnconfirmedClaims) => Ok(None),
         AggregatorCallError::Unreachable(_)
         | AggregatorCallError::MismatchedReply
         | AggregatorCallError::Refused(NotLeader { .. } | Unavailable(_)) => {

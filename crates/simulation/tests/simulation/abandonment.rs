@@ -8,7 +8,7 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
 use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
-use buttonwood_messages::recovery::Halt;
+use buttonwood_messages::recovery::{ConfirmCheckpoints, Halt};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
@@ -186,13 +186,14 @@ fn an_empty_replica_catches_up_past_abandoned_epochs() {
     });
 }
 
-/// Attests without asking the aggregator about the checkpoints, as release 0.2.0 does. A chain can
-/// hold such an attestation after an upgrade.
+/// Attests without asking the aggregator about the checkpoints, so that a forged claim is certified as
+/// in release 0.2.0.
 fn start_signature_only_checker(context: NodeContext) {
     let endpoint = context.endpoint.clone();
     let NodeId::Checker(index) = endpoint.get_node_id() else { unreachable!() };
     let check_witness = move |_, request: CheckWitness| {
         let (cache, key) = (context.registry.clone(), derive_key("checker", index.into()));
+        let aggregator = context.aggregator.clone();
         async move {
             let version = request.minimum_registry_version;
             let registry = cache.fetch_version(version).await;
@@ -201,6 +202,12 @@ fn start_signature_only_checker(context: NodeContext) {
             match verify_witness(&registry, &Witness::from_bytes(&request.witness).unwrap()) {
                 Ok(header) => {
                     let hash = header.compute_hash();
+                    let (chain, header_hash) = (header.chain, Some(hash));
+                    if header.claim_count > 0 {
+                        let call =
+                            ConfirmCheckpoints { chain, checkpoints: Vec::new(), header_hash };
+                        aggregator.call(call).await.unwrap();
+                    }
                     Ok(Attestation::sign(&hash, CheckerId(index), registry_version, network, &key))
                 }
                 Err(error) => {

@@ -138,6 +138,11 @@ fn an_aggregator_leader_that_alone_cannot_reach_the_chains_hands_over() {
 }
 
 #[test]
+fn an_aggregator_leader_that_alone_cannot_reach_the_checkers_hands_over() {
+    cut_leader_off(GroupId::Aggregator, |node| matches!(node, NodeId::Checker(_)));
+}
+
+#[test]
 fn a_failure_that_all_replicas_share_moves_no_leader_even_when_it_ends() {
     for outage_ms in [5_000, 5_300, 5_600, 20_000] {
         let mut cluster = start_cluster();
