@@ -26,7 +26,9 @@ async def cut_checkers(network: Network, is_control: bool) -> tuple[bool, str]:
     await asyncio.sleep(5)
     leader = await network.wait_for_leader("aggregator")
     target = next(node for node in list_nodes("aggregator") if (node == leader) != is_control)
-    rules = [rule for node in checkers for rule in build_one_way_rules(target, node) + build_one_way_rules(node, target)]
+    rules = [
+        rule for node in checkers for rule in build_one_way_rules(target, node) + build_one_way_rules(node, target)
+    ]
     async with network.faults.apply_rules(rules):
         await asyncio.sleep(2)
         operation = await network.sign_outputs(0, Output(1, network.wallet.address, TOKEN, 5, AUTOMATIC))
@@ -38,7 +40,9 @@ async def cut_checkers(network: Network, is_control: bool) -> tuple[bool, str]:
                 break
             await asyncio.sleep(0.2)
         duration = get_time() - start
-        print("chain 1:", {name: value for name, value in status.items() if name in ("totalClaims", "lagMs", "problems")})
+        print(
+            "chain 1:", {name: value for name, value in status.items() if name in ("totalClaims", "lagMs", "problems")}
+        )
         print("checkers' /readyz:", [(await network.cluster.fetch_monitoring(node, "readyz"))[0] for node in checkers])
         print("aggregator leader:", leader.name, "then", (await network.wait_for_leader("aggregator")).name)
     outcome = "credited" if int(status["totalClaims"]) else "still not credited"

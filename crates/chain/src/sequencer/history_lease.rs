@@ -58,8 +58,8 @@ impl HistoryLease {
         if !self.is_valid_at(called_at)
             && Box::pin(timeout(RENEWAL_TIMEOUT, self.renew_lease(called_at))).await != Ok(true)
         {
-            let message = "the sequencer reaches neither the aggregator nor a gateway, so it cannot \
-                           tell whether a recovery has discarded its epochs";
+            let message = "the sequencer reaches neither the aggregator nor half of the gateways, so it \
+                           cannot tell whether a recovery has discarded its epochs";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         let key_version = self.context.registry.get().get_aggregator_key().1;
@@ -97,8 +97,12 @@ impl HistoryLease {
                 pulls.push(pull_registry_entries(endpoint, node, &digest));
             }
         }
+        // Any half of the gateways includes one of the majority that `accept-loss` has reached.
+        let mut missing_count = pulls.len().div_ceil(2);
         while let Some(result) = pulls.next().await {
-            if result.is_ok_and(|entries| registry.extend(&entries).is_ok()) {
+            missing_count -=
+                usize::from(result.is_ok_and(|entries| registry.extend(&entries).is_ok()));
+            if missing_count == 0 {
                 return true;
             }
         }

@@ -73,12 +73,42 @@ impl RegistryAdmin {
             refuse_change("the aggregator is not halted, so there is no loss to accept")
         })?;
         let publication = admin.publish().await;
+        if !is_forced {
+            admin.wait_for_gateway_majority(&publication).await?;
+        }
         if publication.unreached_nodes.keys().any(|node| node.get_chain().is_some()) {
             // A sequencer that has missed the push answers from the lost history until then.
             sleep(HISTORY_LEASE_DURATION).await;
         }
         admin.wait_until_chains_discard(&loss, is_forced).await?;
         Ok((loss, publication))
+    }
+
+    /// A sequencer that is cut off from the aggregator asks half of the gateways whether it may serve.
+    async fn wait_for_gateway_majority(
+        &self,
+        publication: &Publication,
+    ) -> Result<(), DeploymentError> {
+        let mut gateways = self.endpoint.get_directory().list_nodes();
+        gateways.retain(|node| matches!(node, NodeId::Gateway(_)));
+        let check_majority = |publication: &Publication| {
+            let unreached =
+                gateways.iter().filter(|it| publication.unreached_nodes.contains_key(it));
+            let names = Vec::from_iter(unreached.map(NodeId::to_string));
+            if names.is_empty() || 2 * names.len() < gateways.len() {
+                return Ok(());
+            }
+            Err(format!(
+                "the loss is accepted, but a chain that reaches only {} can still answer from the lost \
+                 history; start them and repeat the command, or add --force if they are stopped",
+                names.join(", ")
+            ))
+        };
+        if check_majority(publication).is_ok() {
+            return Ok(());
+        }
+        let publish_again = || async { check_majority(&self.publish_to(gateways.clone()).await) };
+        retry_until(self.compute_deadline(), "a majority of the gateways", publish_again).await
     }
 
     /// A command that finds its goal in the operator's registry does nothing, so that registry must

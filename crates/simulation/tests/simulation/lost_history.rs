@@ -114,6 +114,16 @@ fn a_refusal_holds_although_the_clocks_of_a_lost_history_passed_its_expiry() {
 
 #[test]
 fn a_chain_that_is_cut_off_during_a_recovery_serves_no_lost_receipt() {
+    assert_no_lost_receipt_is_served(&[]);
+}
+
+#[test]
+fn a_chain_that_is_cut_off_together_with_a_gateway_serves_no_lost_receipt() {
+    assert_no_lost_receipt_is_served(&[NodeId::Gateway(2)]);
+}
+
+/// `SOURCE` and `isolated_gateways` reach only each other during a recovery.
+fn assert_no_lost_receipt_is_served(isolated_gateways: &[NodeId]) {
     let cluster = &mut Cluster::start(Configuration::new(3));
     measure_withdrawal_ms(cluster, 1);
     let backups = copy_disks(cluster, GroupId::Aggregator);
@@ -122,12 +132,13 @@ fn a_chain_that_is_cut_off_during_a_recovery_serves_no_lost_receipt() {
         sign_withdrawal(&client, 1, ClaimMode::Manual)
     });
     assert_eq!(submit_operation(cluster, &signed), None);
-    let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+    let isolated_nodes = [&list_replicas(GroupId::Chain(SOURCE))[..], isolated_gateways].concat();
+    let isolated_machines = cluster.list_machines(&isolated_nodes);
     let mut hub_nodes = cluster.list_servers();
-    hub_nodes.retain(|node| node.get_chain().is_none());
+    hub_nodes.retain(|node| node.get_chain().is_none() && !isolated_gateways.contains(node));
     // The simulated clients have the records of gateways.
     hub_nodes.extend([0, 1].map(NodeId::Gateway));
-    cluster.simulation.block_links(&replicas, &cluster.list_machines(&hub_nodes));
+    cluster.simulation.block_links(&isolated_machines, &cluster.list_machines(&hub_nodes));
     restore_aggregator_and_accept_loss(cluster, &backups);
 
     let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
