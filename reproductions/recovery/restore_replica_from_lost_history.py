@@ -4,6 +4,7 @@ Order: `deploy backup`, three restarts of the hosts (each raises the Raft term),
 replica of chain 1, a recovery from the network's backup, 20 certified credits, and `restore` of that one replica.
 With --control the replica's backup is taken before `deploy backup` instead.
 With --flush there is no restart, and the replicas flush often, so the backup's flushed state is after the cut.
+With --upgrade the release in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY (0.2.0) runs until just before that `restore`.
 """
 
 import os
@@ -11,7 +12,7 @@ import sys
 import time
 import tomllib
 
-from network import HOSTS, INITIAL_BALANCE, TOKEN, log, run_test, wait_until
+from network import HOSTS, INITIAL_BALANCE, TOKEN, get_binary, log, run_test, wait_until
 from protocol import MANUAL, Output, format_address
 
 CHAIN = 1
@@ -29,6 +30,8 @@ def write_until_flushed(network):
 
 def test_restore(network, is_control):
     has_flushes = "--flush" in sys.argv
+    if "--upgrade" in sys.argv:
+        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
     network.create(settings=FLUSH_SETTINGS if has_flushes else "")
     config = tomllib.loads(network.locate_node(f"chain-{CHAIN}-replica-0")[1].read_text())
     index = config["chain"]["replication"]["preferred_leader"]
@@ -50,6 +53,11 @@ def test_restore(network, is_control):
 
     log("recovery:", network.recover_network("backup"))
     network.send_transfers(0, CHAIN, CREDIT_COUNT)
+    if "--upgrade" in sys.argv:
+        network.binary = get_binary()
+        network.restart_hosts()
+        network.run_checked("deploy", "wait")
+        network.submit_operation(network.sign_withdrawal(CHAIN, 0, 1))["receipt"]
     log("before the restore:", network.describe_replicas(CHAIN))
     network.stop_hosts([host])
     network.delete_data(host, f"{node}/data")

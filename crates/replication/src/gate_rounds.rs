@@ -150,6 +150,9 @@ impl<'a> GateRounds<'a> {
         let is_discarded = |index: &u8| reports[usize::from(*index)].is_discarded(&reports);
         // Until the peers' history is irrevocable, the operator may be restoring this one host by host.
         let is_own_discarded = is_discarded(&context.peers.own_index);
+        // Such data adds nothing to the peer's log, so it gives way even to a single survivor.
+        let own = &reports[usize::from(context.peers.own_index)];
+        let is_superseded = reports.iter().any(|it| own.is_superseded_by(&it.state.stored.history));
         let role = Role::Diverged {
             discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
             history_ids: reports.map(|report| report.state.get_id()).into(),
@@ -160,9 +163,7 @@ impl<'a> GateRounds<'a> {
             context.set_role(role);
         }
         let running_count = self.reports.lock().iter().filter(|it| it.has_passed_gate).count();
-        if is_own_discarded
-            && has_peer_quorum
-            && running_count > 1
+        if (is_superseded || is_own_discarded && has_peer_quorum && running_count > 1)
             && may_discard_data(context).await
         {
             match rename_directory(context).await {

@@ -50,9 +50,10 @@ pub(crate) enum Decision {
 }
 
 impl HistoryState {
-    /// A disk whose `term` is 0 has lost its vote, whatever else it has kept.
+    /// A disk whose `term` is 0 has lost its vote, whatever else it has kept. Legacy disks make no
+    /// quorum, so a group's first start after an upgrade creates a history with an id.
     pub fn new(mut stored: StoredHistory, term: u64, version: u64) -> Self {
-        stored.has_caught_up &= term > 0;
+        stored.has_caught_up &= term > 0 && !stored.history.is_legacy();
         Self { stored, version, founder_versions: None }
     }
 
@@ -87,6 +88,17 @@ impl HistoryReport {
 
     fn is_contained_in(&self, history: &History) -> bool {
         self.get_history().agrees_until(history, self.last_log_id)
+            && !self.is_superseded_by(history)
+    }
+
+    /// Returns whether this is a legacy log with ids that `history` has irrevocably continued. A
+    /// recovery by an earlier release may have used those ids again, so the entries can differ.
+    pub fn is_superseded_by(&self, history: &History) -> bool {
+        let own = self.get_history();
+        own.is_legacy()
+            && self.last_log_id.is_some()
+            && history.has_discarded(own)
+            && own.agrees_until(history, self.last_log_id)
     }
 
     /// Returns whether one of `reports` shows that the end of this log is discarded for good.
@@ -147,4 +159,39 @@ pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> 
     Decision::Create(
         proposal.unwrap_or(HistoryChange { history, founder_versions: Some(versions) }),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_legacy_report(term: u64, index: u64) -> HistoryReport {
+        let stored = StoredHistory { history: History::default(), has_caught_up: true };
+        let last_log_id = Some(LogId { term, index });
+        HistoryReport { state: HistoryState::new(stored, term, index), last_log_id }
+    }
+
+    #[test]
+    fn no_legacy_log_joins_or_outvotes_a_group_that_has_run_since_its_upgrade() {
+        let mut reports = [18, 19, 20].map(|index| build_legacy_report(3, index));
+        let Decision::Create(change) = decide_history(0, &reports) else {
+            panic!("the upgrade has created no history")
+        };
+        for report in &mut reports {
+            assert!(report.state.apply_change(change.clone(), report.last_log_id));
+            let id = LogId { term: 4, index: 22 };
+            (report.last_log_id, report.state.stored.has_caught_up) = (Some(id), true);
+            report.state.stored.history.mark_irrevocable(id);
+        }
+        let [current, ..] = reports;
+        for legacy in [build_legacy_report(2, 15), build_legacy_report(9, 30)] {
+            let reports = [&legacy, &current, &current].map(Clone::clone);
+            assert_eq!(decide_history(0, &reports), Decision::Stop { has_peer_quorum: true });
+            assert!(legacy.is_discarded(&reports));
+            let reports = [&legacy, &legacy, &current].map(Clone::clone);
+            assert_eq!(decide_history(0, &reports), Decision::Stop { has_peer_quorum: false });
+        }
+        let reports = [HistoryReport::default(), current.clone(), current];
+        assert!(matches!(decide_history(0, &reports), Decision::Join(_)));
+    }
 }

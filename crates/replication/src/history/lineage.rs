@@ -29,6 +29,11 @@ impl History {
         self.current.id
     }
 
+    /// Returns whether this is the default, which stands for any history of release 0.2.0 or earlier.
+    pub fn is_legacy(&self) -> bool {
+        self.current == Branch::default()
+    }
+
     /// Returns the last entry that this history has inherited.
     pub fn get_base_log_id(&self) -> Option<LogId> {
         self.current.base_log_id

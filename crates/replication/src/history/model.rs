@@ -5,7 +5,9 @@
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::{Decision, HistoryChange, HistoryReport, HistoryState, StoredHistory, decide_history};
+use super::{
+    Decision, History, HistoryChange, HistoryReport, HistoryState, StoredHistory, decide_history,
+};
 use crate::gate::{Gate, Report};
 use crate::types::{LogId, PerReplica, list_peers};
 
@@ -277,8 +279,10 @@ impl Model for Bounds {
 
     /// Replica 0 or 2 leads, and has committed one entry.
     fn init_states(&self) -> Vec<Group> {
-        let backup = Disk { log: Log(vec![(1, 0)]), ..Disk::default() };
-        let stored = StoredHistory { has_caught_up: true, ..StoredHistory::default() };
+        let history = History::default().create_branch(1, None);
+        let stored = StoredHistory { history, has_caught_up: false };
+        let backup = Disk { stored: stored.clone(), term: 0, log: Log(vec![(1, 0)]) };
+        let stored = StoredHistory { has_caught_up: true, ..stored };
         let disk = Disk { stored, term: 1, ..backup.clone() };
         let build_group = |leader| Group {
             processes: [0, 1, 2].map(|index| {
