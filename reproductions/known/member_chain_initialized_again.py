@@ -2,6 +2,7 @@
 
 The chain is paused from its admission, so it commits an operation at certified height 0. Its hosts are then down while the
 operator applies `hosted_members`. With --control that names the member's latest directory.
+If the chain refuses operations at height 0, it is paused again after its first certificate instead.
 """
 
 import shutil
@@ -54,9 +55,13 @@ def test_stale_copy(network, is_control):
         )
         return response.get("stage", response)
 
-    is_refused = "first certificate" in str(first_result) and get_stage() == "STAGE_UNKNOWN"
-    if not is_refused and get_stage() != "STAGE_COMMITTED":
-        raise HarnessError(f"the operation is at {get_stage()}, expected STAGE_COMMITTED or a retriable refusal")
+    if "first certificate" in str(first_result) and get_stage() == "STAGE_UNKNOWN":
+        network.run_operator("resume-chain", chain)
+        network.run_checked("member", "init")
+        network.run_operator("pause-chain", chain)
+        log("token create after the first certificate:", network.run_command(*creation))
+    if get_stage() != "STAGE_COMMITTED":
+        raise HarnessError(f"the operation is at {get_stage()}, expected STAGE_COMMITTED")
     network.stop_hosts(hosts, signal.SIGTERM)
     time.sleep(20)  # A gateway resends a call to its chain for up to 16 s.
     topology = network.directory / "topology.toml"
@@ -66,13 +71,11 @@ def test_stale_copy(network, is_control):
     for name in hosts:
         network.start_host(name)
     network.run_operator("resume-chain", chain)
-    if is_refused:
-        wait_until(lambda: network.run_command(*creation)[0] == 0, 15)
     wait_until(lambda: get_stage() == "STAGE_SETTLED", 15)
     stage = get_stage()
     return (
         stage == "STAGE_SETTLED",
-        f"expected STAGE_SETTLED for the {'resent' if is_refused else 'committed'} operation; "
+        "expected STAGE_SETTLED for the committed operation; "
         f"got {stage}, and exit code {exit_code} from `deploy apply`",
     )
 
