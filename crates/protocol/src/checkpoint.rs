@@ -107,8 +107,21 @@ impl Checkpoint {
 impl SignedCheckpoint {
     /// Returns the signature's verification, with the cache entry that stands for it.
     pub(crate) fn build_check(&self, registry: &Registry) -> (Entry, SignatureCheck) {
+        self.build_check_with_key_of(self.checkpoint.sequence, registry)
+    }
+
+    /// Returns whether the signer is the key that `registry` has for the checkpoint `sequence`.
+    pub fn is_signed_by_key_of(&self, sequence: u64, registry: &Registry) -> bool {
+        self.build_check_with_key_of(sequence, registry).1.is_valid()
+    }
+
+    fn build_check_with_key_of(
+        &self,
+        sequence: u64,
+        registry: &Registry,
+    ) -> (Entry, SignatureCheck) {
         let hash = self.checkpoint.compute_hash();
-        let key = registry.get_key_period(self.checkpoint.sequence).key;
+        let key = registry.get_key_period(sequence).key;
         let statement = Statement::new(Domain::Checkpoint, registry.get_network(), &hash);
         ((hash, key, self.signature), statement.to_check(key, self.signature))
     }

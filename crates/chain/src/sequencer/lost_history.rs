@@ -90,14 +90,21 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
     loop {
         let state = chain.replica.lock_state().await;
         let next = state.machine.fetch_header(&state.store, cut_height.next());
+        let certificate = state.machine.fetch_certificate(&state.store, cut_height.next());
         let height = state.machine.get_header().height;
         let step = match height > retained_height {
             true => state.machine.plan_rewind(&state.store, retained_height).boxed(),
             false => state.machine.plan_replay(&state.store, cut_height, loss).boxed(),
         };
         drop(state);
+        // A recovery uses the versions of dropped registry entries again, so a lost epoch can have any.
+        let has_void_certificate =
+            Box::pin(certificate).await.map_err(report_failure)?.is_some_and(|certificate| {
+                let registry = chain.context.registry.get();
+                certificate.inclusion.checkpoint.is_signed_by_key_of(loss.cut_sequence, &registry)
+            });
         let is_lost = Box::pin(next).await.map_err(report_failure)?.is_some_and(|next| {
-            next.registry_version < loss.registry_version
+            (next.registry_version < loss.registry_version || has_void_certificate)
                 && next.previous_hash == view.header.compute_hash()
         });
         if !is_lost {

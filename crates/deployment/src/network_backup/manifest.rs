@@ -215,6 +215,25 @@ impl NetworkBackup {
         &self.manifest.cut
     }
 
+    /// Checks that the aggregator's file ends at the cut, and that `deployment` can return to it.
+    pub(super) async fn verify_cut(
+        &self,
+        files: &BackupFiles,
+        deployment: Option<&Deployment>,
+    ) -> Result<Cut, BackupError> {
+        let BackupManifest { genesis, file_hashes, .. } = &self.manifest;
+        let hash = file_hashes.get(&GroupId::Aggregator).copied();
+        let (_, cut) = files.verify_aggregator(genesis.clone(), hash, ObjectSource::Backup).await?;
+        if cut.checkpoint != self.manifest.cut {
+            let cause = "the aggregator's file does not end at the manifest's cut";
+            return Err(BackupError::Invalid(cause.to_owned()));
+        }
+        if let Some(deployment) = deployment {
+            self.check_deployment(deployment, &cut.registry)?;
+        }
+        Ok(cut)
+    }
+
     /// Restores every group under `scratch_directory`, replays its log, and checks that each chain
     /// holds its header in the cut, and that `deployment` can return to that cut.
     pub async fn verify(
@@ -225,15 +244,7 @@ impl NetworkBackup {
         let BackupManifest { genesis, file_hashes, .. } = &self.manifest;
         let files =
             &BackupFiles::new(&self.directory, genesis.compute_network_id(), scratch_directory);
-        let hash = file_hashes.get(&GroupId::Aggregator).copied();
-        let (_, cut) = files.verify_aggregator(genesis.clone(), hash, ObjectSource::Backup).await?;
-        if cut.checkpoint != self.manifest.cut {
-            let cause = "the aggregator's file does not end at the manifest's cut";
-            return Err(BackupError::Invalid(cause.to_owned()));
-        }
-        if let Some(deployment) = deployment {
-            self.check_deployment(deployment, &cut.registry)?;
-        }
+        let cut = self.verify_cut(files, deployment).await?;
         let checks = cut.chains.into_iter().map(|chain_cut| async move {
             let chain = chain_cut.header.chain;
             let hash = *file_hashes.get(&GroupId::Chain(chain))?;

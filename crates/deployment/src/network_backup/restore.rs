@@ -12,11 +12,11 @@ use futures::{StreamExt, stream};
 use tempfile::TempDir;
 
 use super::NetworkBackup;
-use super::manifest::{MAX_CONCURRENT_RESTORES, get_group_path};
+use super::manifest::{BackupFiles, MAX_CONCURRENT_RESTORES, get_group_path};
 use super::source_file::SourceFile;
 use crate::backup::{BackupError, ObjectDirectory, has_files, run_isolated};
 use crate::error::IoContext;
-use crate::files::get_parent;
+use crate::files::{create_directory, get_parent};
 use crate::layout::list_node_directories;
 use crate::{Deployment, DeploymentError, LoadedNode, layout};
 
@@ -62,6 +62,12 @@ impl NetworkBackup {
     ) -> Result<BTreeMap<NodeId, Result<RestoreOutcome, BackupError>>, BackupError> {
         self.check_cut_sequence(bundle)?;
         let nodes = list_node_directories(&bundle.get_root().join(layout::NODES_DIRECTORY))?;
+        // Other hosts need not have the aggregator's file, which holds the registry of the cut.
+        if nodes.iter().any(|node| node.get_group() == Some(GroupId::Aggregator)) {
+            create_directory(data_directory)?;
+            let files = BackupFiles::new(&self.directory, bundle.get_network_id(), data_directory);
+            self.verify_cut(&files, Some(bundle)).await?;
+        }
         let replicas = nodes.into_iter().filter_map(|node| Some((node, node.get_group()?)));
         let restores = stream::iter(replicas).map(async |(node, group)| {
             let state_directory = Some(data_directory.join(node.to_string()));

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::recovery::AcceptedLoss;
+use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height, RegistryVersion};
 use buttonwood_replication::{ReplicatedState, replay_log};
 use buttonwood_storage::{DataDirectory, StorageError, Store};
@@ -11,7 +12,7 @@ use crate::state::history::{HistoryForm, RecallPlan};
 use crate::state::tables::SEAL_TIMES;
 use crate::state::{Command, EpochSource};
 
-/// Bounds the time and memory of one [`Rewind`], unless a single epoch is larger.
+/// Bounds the time and memory of one [`Rewind`], unless it is the last or a single epoch is larger.
 const MAX_REWIND_BYTES: usize = 8 << 20;
 
 /// The aggregator will never certify an epoch above `height` that the chain has now.
@@ -73,7 +74,12 @@ impl ChainMachine {
         target_height: Height,
     ) -> impl Future<Output = Result<Command, StorageError>> + use<> {
         let (mut height, mut byte_count) = (self.get_header().height, 0);
-        while height > target_height && byte_count < MAX_REWIND_BYTES {
+        // The last step takes every epoch that may store the certificate above `target_height`. Without
+        // it, the next sequencer could not tell that the remaining epochs are lost.
+        let last_step_height = Height(target_height.0 + MAX_UNSTORED_EPOCHS);
+        while height > target_height
+            && (byte_count < MAX_REWIND_BYTES || height <= last_step_height)
+        {
             let source = self.locate_epoch(store, height);
             byte_count += source.get_record_bytes();
             height = target_height.max(Height(source.get_first_height().0 - 1));

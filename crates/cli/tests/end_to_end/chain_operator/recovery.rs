@@ -488,13 +488,28 @@ async fn a_backup_fails_if_it_reaches_only_one_aggregator_replica() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again() {
+    recover_with_forked_registry(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreached_chain_discards_lost_epochs_that_all_have_the_version_of_the_loss() {
+    recover_with_forked_registry(false).await;
+}
+
+/// With `has_earlier_claim`, a lost epoch of chain 1 precedes the change that the recovery drops.
+async fn recover_with_forked_registry(has_earlier_claim: bool) {
     let network = Network::start().await;
     let (cluster, deployment) = (&network.cluster, network.cluster.get_deployment());
     network.run_operator("set-quota 0 --exits-per-second 30000").expect_json();
     network.run(&format!("{BACK_UP} backup")).expect_json();
     network.copy_path("network/registry.bin", "saved-registry.bin");
-    let lost = network.withdraw_manually(900_000).await;
-    network.client.claim_output(&lost, 0).await.unwrap();
+    let claim_withdrawal = async |amount| {
+        let lost = network.withdraw_manually(amount).await;
+        network.client.claim_output(&lost, 0).await.unwrap();
+    };
+    if has_earlier_claim {
+        claim_withdrawal(900_000).await;
+    }
     network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
     let get_learned_path = |node| deployment.get_node_directory(node).join("learned.bin");
     let (unreached, others): (Vec<_>, Vec<_>) =
@@ -502,6 +517,10 @@ async fn an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version
     wait_until("every node has the change", || {
         network.run_operator("publish").expect_json()["unreached_node_count"] == 0
     });
+    if !has_earlier_claim {
+        claim_withdrawal(1).await;
+        claim_withdrawal(2).await;
+    }
 
     unreached.iter().for_each(|node| cluster.pause_node(*node).unwrap());
     cluster.kill_nodes(&others).unwrap();
@@ -545,12 +564,16 @@ async fn verification_refuses_a_deployment_with_a_forked_registry_or_without_the
     network.run(&format!("{RESTORE} first")).expect_json();
     network.start_all_nodes();
     assert_eq!(network.accept_loss()["registry_version"], 2);
-    let verify = |name| network.run(&format!("{VERIFY} {name}"));
-    verify("voided").expect_error(6, "BACKUP_INVALID", "differs from the deployment's");
+    let expect_refusal = |name, cause| {
+        for command in [VERIFY, RESTORE] {
+            network.run(&format!("{command} {name}")).expect_error(6, "BACKUP_INVALID", cause);
+        }
+    };
+    expect_refusal("voided", "differs from the deployment's");
 
     network.run(&format!("{BACK_UP} later")).expect_json();
     network.copy_path("saved-registry.bin", "network/registry.bin");
-    verify("later").expect_json();
+    network.run(&format!("{VERIFY} later")).expect_json();
     fs::write(&config_path, config).unwrap();
-    verify("later").expect_error(6, "BACKUP_INVALID", "signs its cut");
+    expect_refusal("later", "signs its cut");
 }
