@@ -2,6 +2,7 @@
 //! `docs/recovery.md` with the real commands.
 
 mod probe;
+mod replayed_exits;
 mod site;
 
 use std::fs;
@@ -10,15 +11,16 @@ use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use buttonwood_client::messages::aggregator::NetworkStatus;
 use buttonwood_client::{Client, ClientSettings};
 use buttonwood_deployment::Deployment;
-use buttonwood_protocol::{ClaimMode, Height};
+use buttonwood_protocol::ClaimMode;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use self::probe::{Probe, check_claim_is_refused};
+use self::replayed_exits::count_replayed_exits;
 use self::site::Site;
+use crate::history::get_history_file_name;
 use crate::run::{find_node_binary, listen_for_signals};
 use crate::scenario::{GenerateOptions, generate_trace};
 
@@ -142,7 +144,9 @@ impl Drill<'_> {
         check_claim_is_refused(&client, &lost).await?;
         self.probe.check_balances(&client).await?;
         timings.time_step("wait until caught up", self.site.run_command("deploy wait")).await?;
-        let kept_exit_count = cut_exit_count + count_replayed_exits(&client, &cut).await?;
+        let history_path = self.output_directory.join("load").join(get_history_file_name(0));
+        let kept_exit_count =
+            cut_exit_count + count_replayed_exits(&client, &cut, &history_path).await?;
         let new_exit_count = count_exits(&client).await? - kept_exit_count;
         ensure!(
             backup["verified_chain_count"] == new_exit_count,
@@ -221,20 +225,4 @@ impl Drill<'_> {
 
 async fn count_exits(client: &Client) -> anyhow::Result<u64> {
     Ok(client.get_network_status().await?.chains.iter().map(|chain| chain.total.exits).sum())
-}
-
-/// Counts the exits of the epochs that were committed but not certified at `cut`. They keep their
-/// timestamps, and every epoch that is sealed after the recovery has a later one than the cut.
-async fn count_replayed_exits(client: &Client, cut: &NetworkStatus) -> anyhow::Result<u64> {
-    let mut exit_count = 0;
-    for cut_header in cut.chains.iter().map(|chain| &chain.header) {
-        for height in (cut_header.height.next().0..).map(Height) {
-            let header = &client.get_certificate(cut_header.chain, Some(height)).await?.header;
-            if header.timestamp_ms > cut.checkpoint.checkpoint.time_ms {
-                break;
-            }
-            exit_count += u64::from(header.exit_count);
-        }
-    }
-    Ok(exit_count)
 }
