@@ -78,6 +78,10 @@ impl BackupChunk {
         matches!(self.0, Content::Idle)
     }
 
+    pub fn has_entries(&self) -> bool {
+        matches!(self.0, Content::Entries(_))
+    }
+
     /// Returns the index of the backup's last log entry, if this is its last chunk.
     pub fn get_last_index(&self) -> Option<u64> {
         if let Content::End { last_index } = self.0 { Some(last_index) } else { None }

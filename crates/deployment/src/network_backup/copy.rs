@@ -25,7 +25,9 @@ use tokio::time::{Instant, sleep};
 
 use super::manifest::{BackupFiles, BackupManifest, ObjectSource, get_group_path};
 use super::{NetworkBackup, NetworkBackupReport};
-use crate::backup::{BackupBase, BackupError, copy_replica, has_files, read_backup_base};
+use crate::backup::{
+    BackupBase, BackupError, CopyProgress, copy_replica, has_files, read_backup_base,
+};
 use crate::error::{IoContext, refuse_spec};
 use crate::files::{
     CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, remove_path, replace_file,
@@ -244,7 +246,14 @@ impl BackupRun {
         let base =
             if attempt == 0 { self.read_base(replica, group).await } else { BackupBase::default() };
         let mut end: Option<(u64, Instant)> = None;
-        let get_min_last_index = async |is_idle| {
+        let get_min_last_index = async |CopyProgress { is_idle, log_backlog_duration }| {
+            // A log that grows faster than it is sent would keep the stream from ever becoming idle.
+            if log_backlog_duration > self.timeout {
+                return Err(format!(
+                    "it has not sent the end of its log within {:?}",
+                    self.timeout
+                ));
+            }
             if is_idle && snapshot_slot.take().is_some() {
                 self.pending_chains.lock().remove(&group);
             }

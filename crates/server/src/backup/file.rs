@@ -4,6 +4,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Hash, NetworkId, NodeId};
@@ -14,6 +15,7 @@ use buttonwood_storage::{
 };
 use buttonwood_transport::Endpoint;
 use tempfile::{NamedTempFile, TempDir};
+use tokio::time::Instant;
 
 use super::frames::{FrameReader, FrameWriter};
 use super::part_files::{BackupBase, PartChunks, PartWriter};
@@ -62,15 +64,23 @@ pub struct ReplicaCopy {
     pub reused_bytes: u64,
 }
 
+/// What a backup's stream has received so far.
+#[derive(Clone, Copy, Default)]
+pub struct CopyProgress {
+    pub is_idle: bool,
+    /// How long it has taken to receive the log entries since the last chunk of another kind.
+    pub log_backlog_duration: Duration,
+}
+
 /// Streams `replica` into a temporary file beside `path`. With a `base`, which may be empty, the
-/// parts go into the part directory of `path`. Before each chunk, `get_min_last_index` learns whether
-/// the replica is idle, and returns the log index that the backup must reach.
+/// parts go into the part directory of `path`. Before each chunk, `get_min_last_index` gets the
+/// progress, and returns the log index that the backup must reach.
 pub async fn copy_replica(
     endpoint: &Endpoint,
     replica: NodeId,
     path: &Path,
     base: Option<BackupBase>,
-    mut get_min_last_index: impl AsyncFnMut(bool) -> Result<u64, String>,
+    mut get_min_last_index: impl AsyncFnMut(CopyProgress) -> Result<u64, String>,
 ) -> Result<ReplicaCopy, BackupError> {
     describe_group(replica)?;
     let mut frames = FrameWriter::create(get_parent(path)).with_path("create", path)?;
@@ -84,12 +94,17 @@ pub async fn copy_replica(
     let report_unavailable = |cause| BackupError::Unavailable { node: replica, cause };
     let stream = BackupStream::open(endpoint, replica, base_parts).await;
     let mut stream = stream.map_err(report_unavailable)?;
-    let (mut is_idle, mut is_complete) = (false, false);
+    let (mut progress, mut is_complete) = (CopyProgress::default(), false);
     while !is_complete {
-        let min_last_index = get_min_last_index(is_idle).await.map_err(report_unavailable)?;
+        let min_last_index = get_min_last_index(progress).await.map_err(report_unavailable)?;
+        let requested_at = Instant::now();
         let chunk = stream.receive_chunk(min_last_index).await.map_err(report_unavailable)?;
-        (is_idle, is_complete) = (chunk.is_idle(), chunk.get_last_index().is_some());
-        if !is_idle {
+        (progress.is_idle, is_complete) = (chunk.is_idle(), chunk.get_last_index().is_some());
+        progress.log_backlog_duration = match chunk.has_entries() {
+            true => progress.log_backlog_duration + requested_at.elapsed(),
+            false => Duration::ZERO,
+        };
+        if !progress.is_idle {
             let write = move || {
                 if !parts.as_mut().map_or(Ok(false), |parts| parts.take_chunk(&chunk))? {
                     frames.write_frame(&chunk)?;

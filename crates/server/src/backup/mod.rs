@@ -9,7 +9,8 @@ mod replica;
 use buttonwood_protocol::NodeId;
 
 pub use self::file::{
-    BackupSummary, ReplicaCopy, copy_replica, read_backup_base, run_isolated, unpack_backup,
+    BackupSummary, CopyProgress, ReplicaCopy, copy_replica, read_backup_base, run_isolated,
+    unpack_backup,
 };
 pub use self::frames::BACKUP_MAGIC;
 pub use self::objects::ObjectDirectory;
