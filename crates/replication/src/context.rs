@@ -112,7 +112,7 @@ impl ReplicaContext {
                 let file = history_file.clone();
                 let history = host.run_blocking(move || file.read_history()).await?;
                 // If such a log has a vote, it is of a release without histories.
-                StoredHistory { history, has_caught_up: true }
+                StoredHistory { history, has_caught_up: true, previous_history_id: None }
             }
         };
         let history = HistoryState::new(stored, recovered.term, host.get_random_u64());

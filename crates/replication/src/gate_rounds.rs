@@ -59,6 +59,10 @@ impl<'a> GateRounds<'a> {
         matches!(*self.context.role.borrow(), Role::Diverged { .. })
     }
 
+    fn is_undone(&self, reports: &PerReplica<HistoryReport>) -> bool {
+        reports[usize::from(self.context.peers.own_index)].is_undone(reports)
+    }
+
     fn is_gate_open(&self) -> bool {
         self.context.lock_gate().get_term_floor().is_some()
     }
@@ -122,6 +126,11 @@ impl<'a> GateRounds<'a> {
             (Decision::Run, _) if self.has_diverged() => {
                 self.publish_waiting_role();
             }
+            (Decision::Stop { .. }, true) if self.is_undone(&reports) => {
+                tracing::warn!("an original disk has returned; restarting behind the gate");
+                restart_process(context);
+                return Err(Restarting);
+            }
             // Raft has started with the floors of the replica's own history.
             (Decision::Join(_) | Decision::Stop { has_peer_quorum: true }, true) => {
                 tracing::warn!("both peers are in another history; restarting behind the gate");
@@ -153,6 +162,12 @@ impl<'a> GateRounds<'a> {
         // Such data adds nothing to the peer's log, so it gives way even to a single survivor.
         let own = &reports[usize::from(context.peers.own_index)];
         let is_superseded = reports.iter().any(|it| own.is_superseded_by(&it.state.stored.history));
+        let is_undone = self.is_undone(&reports);
+        // The operator must not be told to move away the disk that the group is about to continue.
+        if !is_undone && reports.iter().any(|report| report.is_undone(&reports)) {
+            self.publish_waiting_role();
+            return Ok(());
+        }
         let role = Role::Diverged {
             discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
             history_ids: reports.map(|report| report.state.get_id()).into(),
@@ -163,8 +178,9 @@ impl<'a> GateRounds<'a> {
             context.set_role(role);
         }
         let running_count = self.reports.lock().iter().filter(|it| it.has_passed_gate).count();
-        if (is_superseded || is_own_discarded && has_peer_quorum && running_count > 1)
-            && may_discard_data(context).await
+        if is_undone
+            || (is_superseded || is_own_discarded && has_peer_quorum && running_count > 1)
+                && may_discard_data(context).await
         {
             match rename_directory(context).await {
                 Ok(()) => {

@@ -108,7 +108,7 @@ impl RaftLogStorage<Types> for LogStorage {
             if !self.0.history.is_irrevocable()
                 && matches!(payload, Payload::Command(command) if self.1.is_irrevocable(command))
             {
-                self.0.history.mark_irrevocable(*id);
+                self.0.history.mark_irrevocable(*id, self.0.endpoint.get_host().get_unix_time_ms());
             }
         }
         self.0.log.append_entries(entries, || completion.report_success());

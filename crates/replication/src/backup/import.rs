@@ -70,7 +70,7 @@ pub async fn import_backup(
             }
             Content::State(chunk) => importer.write_chunk(&chunk).map_err(describe_error)?,
             Content::History(history) => {
-                log.set_history(&StoredHistory { history, has_caught_up: false });
+                log.set_history(&StoredHistory { history, ..StoredHistory::default() });
             }
             Content::End { last_index } if next_index.checked_sub(1) == Some(last_index) => {
                 break last_index;

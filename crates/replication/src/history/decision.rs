@@ -13,6 +13,8 @@ pub(crate) struct StoredHistory {
     pub history: History,
     /// Whether this disk has caught up in `history` since it was last empty or restored.
     pub has_caught_up: bool,
+    /// The last earlier history in which it had caught up. Only a disk that survived a loss has one.
+    pub previous_history_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -74,7 +76,9 @@ impl HistoryState {
         let HistoryChange { history, founder_versions } = change;
         let is_contained = self.stored.history.agrees_until(&history, last_log_id);
         if is_contained {
-            let stored = StoredHistory { history, has_caught_up: false };
+            let caught_up_id = self.stored.has_caught_up.then(|| self.get_id());
+            let previous_history_id = caught_up_id.or(self.stored.previous_history_id);
+            let stored = StoredHistory { history, has_caught_up: false, previous_history_id };
             *self = Self { stored, version: self.version.wrapping_add(1), founder_versions };
         }
         is_contained
@@ -108,6 +112,35 @@ impl HistoryReport {
             .any(|other| other.has_discarded(self.get_history()) && !self.is_contained_in(other))
     }
 
+    /// Returns whether this disk has survived a loss, and has been joined by another original disk with
+    /// entries that its new history lacks, while that history is still revocable.
+    fn has_returned_peer(&self, reports: &PerReplica<Self>) -> bool {
+        let history = self.get_history();
+        let is_returned = |other: &Self| {
+            self.state.stored.previous_history_id == Some(other.state.get_id())
+                && other.state.stored.has_caught_up
+                && other.last_log_id > history.get_base_log_id()
+                && history.agrees_until(other.get_history(), history.get_base_log_id())
+                && !other.is_discarded(reports)
+        };
+        let mut histories = reports.iter().map(Self::get_history);
+        !histories.any(|other| other.get_id() == history.get_id() && other.is_irrevocable())
+            && reports.iter().any(is_returned)
+    }
+
+    /// Returns whether this replica has to start empty, so that the group continues the log of a returned
+    /// disk. A survivor is the evidence of that return, so it waits for the restored replica.
+    pub fn is_undone(&self, reports: &PerReplica<Self>) -> bool {
+        let members = reports.iter().filter(|report| {
+            report.state.get_id() == self.state.get_id() && report.last_log_id.is_some()
+        });
+        let mut survivals = members.map(|report| report.has_returned_peer(reports));
+        match self.has_returned_peer(reports) {
+            true => survivals.all(|is_survivor| is_survivor),
+            false => self.last_log_id.is_some() && survivals.any(|is_survivor| is_survivor),
+        }
+    }
+
     /// An uninitialized replica has caught up with nothing.
     fn is_quorum_member(&self, history: &History) -> bool {
         self.state.stored.has_caught_up
@@ -122,6 +155,9 @@ pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> 
     let latest = reports.iter().max_by_key(|report| report.last_log_id).unwrap_or(own);
     let can_merge = !latest.is_discarded(reports)
         && reports.iter().all(|report| report.is_contained_in(latest.get_history()));
+    if !can_merge && reports.iter().any(|report| report.has_returned_peer(reports)) {
+        return Decision::Stop { has_peer_quorum: false };
+    }
     let has_quorum = |history: &&History| {
         let members = reports.iter().filter(|report| report.is_quorum_member(history));
         members.filter(|report| !report.is_discarded(reports)).count() > reports.len() / 2
@@ -166,7 +202,7 @@ mod tests {
     use super::*;
 
     fn build_legacy_report(term: u64, index: u64) -> HistoryReport {
-        let stored = StoredHistory { history: History::default(), has_caught_up: true };
+        let stored = StoredHistory { has_caught_up: true, ..StoredHistory::default() };
         let last_log_id = Some(LogId { term, index });
         HistoryReport { state: HistoryState::new(stored, term, index), last_log_id }
     }
@@ -181,7 +217,7 @@ mod tests {
             assert!(report.state.apply_change(change.clone(), report.last_log_id));
             let id = LogId { term: 4, index: 22 };
             (report.last_log_id, report.state.stored.has_caught_up) = (Some(id), true);
-            report.state.stored.history.mark_irrevocable(id);
+            report.state.stored.history.mark_irrevocable(id, 0);
         }
         let [current, ..] = reports;
         for legacy in [build_legacy_report(2, 15), build_legacy_report(9, 30)] {

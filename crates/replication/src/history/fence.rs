@@ -75,9 +75,9 @@ impl HistoryFence {
     }
 
     /// Called before the entry `id` is appended, so that the log stores the mark first.
-    pub fn mark_irrevocable(&self, id: LogId) {
+    pub fn mark_irrevocable(&self, id: LogId, time_ms: u64) {
         let mut state = self.state.lock();
-        state.stored.history.mark_irrevocable(id);
+        state.stored.history.mark_irrevocable(id, time_ms);
         self.log.set_history(&state.stored);
     }
 

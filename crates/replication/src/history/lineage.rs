@@ -22,6 +22,8 @@ pub(crate) struct History {
     current: Branch,
     /// The first irrevocable entry of the last branch that has one.
     irrevocable_log_id: Option<LogId>,
+    /// The wall clock when a replica appended that entry. It orders sibling histories.
+    irrevocable_at_ms: u64,
 }
 
 impl History {
@@ -50,7 +52,7 @@ impl History {
         let mut ancestors = Vec::from_iter(self.iterate_branches(base_log_id));
         ancestors.drain(..ancestors.len().saturating_sub(MAX_BRANCH_COUNT - 1));
         let irrevocable_log_id = self.irrevocable_log_id.min(base_log_id);
-        Self { ancestors, current: Branch { id, base_log_id }, irrevocable_log_id }
+        Self { ancestors, current: Branch { id, base_log_id }, irrevocable_log_id, ..*self }
     }
 
     /// Returns whether the current branch has an irrevocable entry.
@@ -59,20 +61,24 @@ impl History {
     }
 
     /// Records that the entry `id` must not be undone by a return to an earlier history.
-    pub fn mark_irrevocable(&mut self, id: LogId) {
+    pub fn mark_irrevocable(&mut self, id: LogId, time_ms: u64) {
         if !self.is_irrevocable() && self.current.base_log_id < Some(id) {
-            self.irrevocable_log_id = Some(id);
+            (self.irrevocable_log_id, self.irrevocable_at_ms) = (Some(id), time_ms);
         }
     }
 
     /// Returns the part that changes only with the id.
     pub fn without_irrevocable_entry(self) -> Self {
-        Self { irrevocable_log_id: None, ..self }
+        Self { irrevocable_log_id: None, irrevocable_at_ms: 0, ..self }
     }
 
-    /// Returns whether this history has branched from `other`, and has an irrevocable entry since.
+    /// Returns whether this history has an irrevocable entry since it branched from `other`, or from an
+    /// ancestor of an `other` that became irrevocable earlier.
     pub fn has_discarded(&self, other: &Self) -> bool {
-        self.ancestors.contains(&other.current)
+        let is_earlier_sibling = other.is_irrevocable()
+            && other.irrevocable_at_ms < self.irrevocable_at_ms
+            && other.ancestors.iter().any(|branch| self.ancestors.contains(branch));
+        (self.ancestors.contains(&other.current) || is_earlier_sibling)
             && !self.agrees_until(other, self.irrevocable_log_id)
     }
 

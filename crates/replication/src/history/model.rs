@@ -18,6 +18,7 @@ const ORIGINAL_DISKS_RUN: &str = "two original disks commit beside a later histo
 const NEVER_RESUMED: &str = "a history that is discarded for good commits nothing";
 /// Exceeds the changes of one process, so that no two starts share a version.
 const VERSIONS_PER_START: u64 = 16;
+const ORIGINAL_HISTORY_ID: u64 = 1;
 
 /// The term of each entry, and a number that no other entry has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -223,7 +224,7 @@ impl Group {
         let old_log = std::mem::replace(&mut follower.log, leader.log.clone());
         if bounds.is_irrevocable && bounds.weakening != Some(Weakening::NoIrrevocableMark) {
             for process in [&mut *leader, follower] {
-                process.state.stored.history.mark_irrevocable(process.log.get_last_id()?);
+                process.state.stored.history.mark_irrevocable(process.log.get_last_id()?, 0);
             }
         }
         let stored = StoredHistory { has_caught_up: false, ..leader.state.stored.clone() };
@@ -235,22 +236,22 @@ impl Group {
         });
         if !self.backups.contains(&backup) {
             self.has_resumed_original |=
-                backup.stored.history.get_id() == 0 && self.has_recovered();
+                backup.stored.history.get_id() == ORIGINAL_HISTORY_ID && self.has_recovered();
             let is_held = |later: &Disk| {
                 let mut logs = self.processes.iter().map(|process| &process.log);
-                later.stored.history.get_id() != 0
+                later.stored.history.get_id() != ORIGINAL_HISTORY_ID
                     && later.log.get_last_id() > later.stored.history.get_base_log_id()
                     && logs.any(|log| log.starts_with(&later.log))
             };
-            self.has_ignored_later_entry |=
-                backup.stored.history.get_id() == 0 && self.backups.iter().any(is_held);
+            self.has_ignored_later_entry |= backup.stored.history.get_id() == ORIGINAL_HISTORY_ID
+                && self.backups.iter().any(is_held);
             self.backups.push(backup);
         }
         Some(())
     }
 
     fn has_recovered(&self) -> bool {
-        self.backups.iter().any(|backup| backup.stored.history.get_id() != 0)
+        self.backups.iter().any(|backup| backup.stored.history.get_id() != ORIGINAL_HISTORY_ID)
     }
 
     fn inject_fault(&mut self, fault: Fault, backup_index: usize, bounds: &Bounds) -> Option<()> {
@@ -279,8 +280,8 @@ impl Model for Bounds {
 
     /// Replica 0 or 2 leads, and has committed one entry.
     fn init_states(&self) -> Vec<Group> {
-        let history = History::default().create_branch(1, None);
-        let stored = StoredHistory { history, has_caught_up: false };
+        let history = History::default().create_branch(ORIGINAL_HISTORY_ID, None);
+        let stored = StoredHistory { history, ..StoredHistory::default() };
         let backup = Disk { stored: stored.clone(), term: 0, log: Log(vec![(1, 0)]) };
         let stored = StoredHistory { has_caught_up: true, ..stored };
         let disk = Disk { stored, term: 1, ..backup.clone() };

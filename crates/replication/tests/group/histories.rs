@@ -169,7 +169,20 @@ fn one_original_disk_keeps_its_data_and_two_continue_their_history() {
 
 #[test]
 fn two_original_disks_stop_beside_an_irrevocable_command_of_a_later_history() {
+    assert_discarded_disks_stop(false);
+}
+
+#[test]
+fn two_disks_from_between_two_recoveries_with_one_backup_stop() {
+    assert_discarded_disks_stop(true);
+}
+
+fn assert_discarded_disks_stop(has_earlier_recovery: bool) {
     run_variants(|mut cluster, backups| {
+        if has_earlier_recovery {
+            cluster.recover_group(&backups);
+            cluster.accept_loss();
+        }
         cluster.advance_history();
         let originals = cluster.copy_disks();
         cluster.recover_group(&backups);
@@ -270,5 +283,33 @@ fn entries_that_two_restores_in_turn_have_lost_stay_on_an_original_disk() {
         (1..3).for_each(|index| cluster.install_disk(index, &SimulatedDisk::default()));
         cluster.acknowledged.lock().unwrap().append(&mut lost);
         cluster.assert_converged(&[0, 1, 2]);
+    });
+}
+
+#[test]
+fn a_returned_disk_and_a_lagging_survivor_undo_an_unaccepted_recovery() {
+    run_variants(|mut cluster, backups| {
+        cluster.assert_converged(&[0, 1, 2]);
+        cluster.run_for_ms(1000);
+        let [_, _, survivor] = cluster.copy_disks();
+        cluster.commit_commands(0, 30);
+        let [original, ..] = cluster.copy_disks();
+        let acknowledged = cluster.acknowledged.lock().unwrap().clone();
+        // The power loss erases the watermarks.
+        for machine in cluster.machines.clone() {
+            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+        }
+        let [first, second, _] = backups;
+        cluster.recover_group(&[first, second, survivor]);
+
+        cluster.install_disk(0, &original);
+        *cluster.acknowledged.lock().unwrap() = acknowledged;
+        // Each stops Raft, and then renames its directory.
+        for machine in [1, 1, 2, 2] {
+            cluster.restart_after_exit(machine);
+            assert!(!cluster.has_diverged(0));
+        }
+        cluster.assert_converged(&[0, 1, 2]);
+        assert_eq!([0, 1, 2].map(|machine| cluster.count_renamed_directories(machine)), [0, 1, 1]);
     });
 }
