@@ -9,12 +9,12 @@ import asyncio
 import sys
 
 from reproduction import TOKEN, Network, run_scenario
-import cluster
+from cluster import HOST_ROLES
 from network_faults import build_one_way_rules
 from protocol import AUTOMATIC, Output
 
 CUT_SECONDS = 60
-cluster.HOST_ROLES[:] = [["chain"]] * 3 + [["aggregator"]] * 3 + [["checker"]] * 3 + [["gateway", "relayer"]] * 3
+HOST_ROLES[:] = [["chain"]] * 3 + [["aggregator"]] * 3 + [["checker"]] * 3 + [["gateway", "relayer"]] * 3
 
 
 async def cut_checkers(network: Network, is_control: bool) -> tuple[bool, str]:

@@ -91,7 +91,10 @@ def test_rollback(network: Network, is_control: bool) -> tuple[bool, str]:
     example.kill()
 
     copy_disks(network, "copy", "data")
-    result = network.call_until_final("SubmitHeaders", submission)
+    # One attempt, because a gateway admits each nonce once.
+    result = network.call("SubmitHeaders", submission)
+    if "error" in result and "checked again" not in result["error"]["message"]:
+        raise HarnessError(f"SubmitHeaders failed for an unrelated reason: {result}")
     credited_amount = 0 if "error" in result else AMOUNT
     if is_control:
         # The chain has its witness checked again.

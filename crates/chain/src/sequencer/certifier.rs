@@ -18,6 +18,7 @@ use super::abandonment::abandon_forged_epochs;
 use super::attestation_collector::{AttestationCollector, Refusal};
 use super::confirmed_time::ConfirmedTime;
 use super::core::Event;
+use super::lost_history::wait_for_halt;
 use super::{Chain, Interruption, Progress, Sequencer};
 
 /// New headers leave while earlier calls wait for a distant aggregator.
@@ -33,7 +34,11 @@ pub async fn run_certifier(
     let chain = &sequencer.chain;
     let mut collector = AttestationCollector::new(chain);
     loop {
-        let refusal = certify_epochs(sequencer, &mut collector, &certified).await?;
+        let refusal = tokio::select! {
+            biased;
+            result = certify_epochs(sequencer, &mut collector, &certified) => result?,
+            interruption = wait_for_halt(chain) => return Err(interruption),
+        };
         let Some(Refusal { registry_version, reason, cause }) = refusal else { continue };
         let next_version = RegistryVersion(registry_version.0 + 1);
         // The aggregator applies a change, such as a checker's removal, before this replica learns of it.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::ChainView;
 use buttonwood_messages::recovery::{AcceptedLoss, GetRecoveryStatus, ReportCheckpoint};
-use buttonwood_protocol::Height;
+use buttonwood_protocol::{EpochHeader, Height};
 use buttonwood_storage::StorageError;
 use futures::FutureExt;
 
@@ -12,6 +12,21 @@ use super::{Chain, Interruption, Sequencer};
 use crate::state::tables::SEAL_TIMES;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const HALT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns once the aggregator has halted while the chain has a problem. A chain whose next epoch
+/// claims under a lost checkpoint gets no attestation, so no submission tells it of the halt.
+pub async fn wait_for_halt(chain: &Chain) -> Interruption {
+    loop {
+        tokio::time::sleep(HALT_POLL_INTERVAL).await;
+        if chain.progress.lock().problem.is_some()
+            && let Ok(status) = chain.context.aggregator.call(GetRecoveryStatus).await
+            && let Some(halt) = status.halt
+        {
+            return Interruption::Conflict(halt.to_string());
+        }
+    }
+}
 
 /// Returns once the operator has accepted a loss after `start_version`. Until its next submission,
 /// which a paused chain never makes, a sequencer would otherwise go on serving the lost history.
@@ -41,12 +56,41 @@ pub async fn fetch_last_loss(
     chain: &Chain,
     view: &ChainView,
 ) -> Result<Option<AcceptedLoss>, Interruption> {
+    Ok(fetch_losses(chain, view).await?.pop())
+}
+
+/// Returns the losses that the operator has accepted as of `view`, oldest first.
+async fn fetch_losses(chain: &Chain, view: &ChainView) -> Result<Vec<AcceptedLoss>, Interruption> {
     let status = chain.context.aggregator.call(GetRecoveryStatus).await;
-    match status.map_err(|error| Interruption::Conflict(error.to_string()))?.last_loss {
-        None => Ok(None),
-        Some(loss) if loss.registry_version <= view.quota.registry_version => Ok(Some(loss)),
+    let status = status.map_err(|error| Interruption::Conflict(error.to_string()))?;
+    match status.last_loss {
+        None => Ok(Vec::new()),
+        Some(loss) if loss.registry_version <= view.quota.registry_version => {
+            Ok([status.earlier_losses, vec![loss]].concat())
+        }
         Some(_) => Err(Interruption::Conflict("a loss was accepted during recovery".to_owned())),
     }
+}
+
+/// Returns the header at `height`, with the first of `losses` that followed it. A chain can miss several.
+async fn find_first_missed_loss(
+    chain: &Chain,
+    height: Height,
+    losses: &[AcceptedLoss],
+) -> Result<Option<(EpochHeader, AcceptedLoss)>, StorageError> {
+    let state = chain.replica.lock_state().await;
+    let header = state.machine.fetch_header(&state.store, height);
+    let certificate = state.machine.fetch_certificate(&state.store, height);
+    drop(state);
+    let Some(header) = Box::pin(header).await? else { return Ok(None) };
+    let checkpoint = Box::pin(certificate).await?.map(|it| it.inclusion.checkpoint);
+    let registry = chain.context.registry.get();
+    // A recovery uses the versions of dropped registry entries again, so a lost epoch can have any.
+    let loss = losses.iter().find(|loss| {
+        header.registry_version < loss.registry_version
+            || checkpoint.is_some_and(|it| it.is_signed_by_key_of(loss.cut_sequence, &registry))
+    });
+    Ok(loss.map(|loss| (header, *loss)))
 }
 
 /// Returns the height of the last epoch from before the cut of `loss`, which is at least the
@@ -81,33 +125,29 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
     if view.header.registry_version >= chain.context.registry.get().get_aggregator_key().1 {
         return Ok(());
     }
-    let Some(loss) = fetch_last_loss(chain, view).await? else { return Ok(()) };
+    let losses = fetch_losses(chain, view).await?;
+    let Some(last_loss) = losses.last() else { return Ok(()) };
     let report_failure =
         |error| Interruption::Conflict(format!("cannot read the epochs after the cut: {error}"));
     let (cut_height, mut result) = (view.header.height, Ok(()));
+    let missed = find_first_missed_loss(chain, cut_height.next(), &losses).await;
+    let Some((lost_header, loss)) = missed.map_err(report_failure)? else { return Ok(()) };
+    if lost_header.previous_hash != view.header.compute_hash() {
+        return Ok(());
+    }
+    let replayed_loss = AcceptedLoss { registry_version: last_loss.registry_version, ..loss };
     let retained_height =
         find_retained_height(chain, cut_height, loss).await.map_err(report_failure)?;
     loop {
         let state = chain.replica.lock_state().await;
         let next = state.machine.fetch_header(&state.store, cut_height.next());
-        let certificate = state.machine.fetch_certificate(&state.store, cut_height.next());
         let height = state.machine.get_header().height;
         let step = match height > retained_height {
             true => state.machine.plan_rewind(&state.store, retained_height).boxed(),
-            false => state.machine.plan_replay(&state.store, cut_height, loss).boxed(),
+            false => state.machine.plan_replay(&state.store, cut_height, replayed_loss).boxed(),
         };
         drop(state);
-        // A recovery uses the versions of dropped registry entries again, so a lost epoch can have any.
-        let has_void_certificate =
-            Box::pin(certificate).await.map_err(report_failure)?.is_some_and(|certificate| {
-                let registry = chain.context.registry.get();
-                certificate.inclusion.checkpoint.is_signed_by_key_of(loss.cut_sequence, &registry)
-            });
-        let is_lost = Box::pin(next).await.map_err(report_failure)?.is_some_and(|next| {
-            (next.registry_version < loss.registry_version || has_void_certificate)
-                && next.previous_hash == view.header.compute_hash()
-        });
-        if !is_lost {
+        if Box::pin(next).await.map_err(report_failure)?.as_ref() != Some(&lost_header) {
             return result;
         }
         tracing::warn!(chain = %chain.id, %height, %cut_height, %retained_height, "discarding lost epochs");
