@@ -15,6 +15,9 @@ because its outage would end all reads, including those of claim proofs. The tes
 **Cost.** A read of a chain without a certificate in the last 2 s takes one more call, and 300 ms more while the aggregator is down. A chain that
 reaches neither the aggregator nor a gateway answers `UNAVAILABLE`. Speed was not measured.
 
-**Limit.** A chain that is cut off from the aggregator still serves the lost history if the first gateway to answer has missed the push too.
+**A gap.** One gateway that had missed the push still renewed the lease (`known/stale_gateway_renews_history_lease.py`). The lease now needs half of the gateways, and `accept-loss`
+a majority, so the two sets intersect. Without the aggregator, a chain that reaches fewer answers `UNAVAILABLE`. The test is `a_chain_that_is_cut_off_together_with_a_gateway_serves_no_lost_receipt`.
+
+**Limit.** The sets need not intersect after `--force`, or if half of the gateways still run on replaced hosts. Such a chain sees exactly what it sees in an outage of the aggregator.
 
 **Test.** `simulation::lost_history::a_chain_that_is_cut_off_during_a_recovery_serves_no_lost_receipt` failed before the fix.

@@ -42,3 +42,5 @@ refusals, and the test of an expired refusal had no clock that was ahead.
 
 The recovery drill required the bug: it expected only its own new exit on each chain after the cut, and failed with 14 exits on 6 chains once
 committed ones were kept. It now subtracts the exits of epochs whose timestamp is at most the cut's, and still requires exactly one a chain.
+A reviewer noted that timestamps lag, so that count could hide an exit from after the cut. The drill now also requires, from the load's history, that each of those exits
+was sent at most 100 ms after the first receipt that the cut lacks.

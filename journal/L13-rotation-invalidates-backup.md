@@ -13,7 +13,7 @@ fails if the cut is void, or if an aggregator replica lacks the key that signs i
 
 **What failed.** The first check took the cut's key from the deployment's registry. A later tester passed it with a deployment from before that key, and with a backup of a forked registry
 (`leads/backup_newer_than_deployment.py`, `leads/void_backup_passes_verification.py`). `verify-backup` now uses the backup's own registry, as
-`verification_refuses_a_deployment_with_a_forked_registry_or_without_the_cuts_key` tests. `host restore` checks only the manifest's cut, so it still accepts both, and `accept-loss` then fails.
+`verification_refuses_a_deployment_with_a_forked_registry_or_without_the_cuts_key` tests. `host restore` at first checked only the manifest's cut, and accepted both. On an aggregator's host it now runs the same check, which costs one trial restore of that group. That test covers it too.
 
 **Rejected.** Only relaxing the check of `host restore`: the old pin keeps the lost receipts valid for every verifier.
 

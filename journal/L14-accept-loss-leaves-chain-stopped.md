@@ -16,8 +16,14 @@ registry would drop the recovery's rotation. So a member returns without an `ope
 
 **Cost.** A changed message between nodes, and one restart of such a node.
 
-**Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key, or if its first epoch after the cut
-has a dropped version that is not below the loss's. A later tester showed the second case (`leads/forked_member_never_rewinds.py`), and it is still open: a chain tells a lost epoch only by its version.
+**A gap.** A chain told a lost epoch only by its version, so it stayed stopped if the first had a dropped version that is not below the loss's. A later tester showed that
+(`leads/forked_member_never_rewinds.py`). An epoch is now also lost if the key that the loss retired has signed its stored certificate. The last step of a rewind
+takes 64 epochs, so that no failover finds them without that certificate. Its test is `an_unreached_chain_discards_lost_epochs_that_all_have_the_version_of_the_loss`.
+
+A record of the key under which each sequencer started was rejected: it would also discard a header that the aggregator can still certify.
+
+**Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key. Lost epochs with such a version and
+no stored certificate are certified instead of discarded, once the registry has that version.
 
 **Test.** `an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again`.
 

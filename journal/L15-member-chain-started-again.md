@@ -17,4 +17,5 @@ operator who cannot know. A record of each start in the aggregator's log needs a
 What an earlier release committed on a chain that still has no certificate is protected only by the marker.
 
 **Test.** `an_admitted_chain_acknowledges_nothing_while_an_early_copy_could_start_it_again`. The script required `COMMITTED` before its
-trigger. It now also accepts this refusal, and then requires that the resent operation settles.
+trigger. After this refusal, it now lets the chain get its first certificate and pauses it again. So it still requires `COMMITTED` before the trigger,
+and sends nothing after it. It fails on 71e131e.

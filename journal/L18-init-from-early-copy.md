@@ -9,3 +9,6 @@
 **Fix.** [Checkers confirm each claim's checkpoint](L7-claim-under-missing-checkpoint.md), so that claim halts the aggregator instead. That entry has the cost and the tests.
 
 **No fix is possible for the reset itself.** With that copy and empty disks, every file and node is exactly as before the first `deploy init`, which must succeed.
+
+Three partial guards were rejected. A marker in the operator's home directory is missing on any other machine. One in the hosts' bundles is lost with their disks.
+A maximum age of the genesis refuses a late first start, and allows an early reset.

@@ -38,6 +38,14 @@ A replica renamed its directory even before `accept-loss`. An independent tester
 
 The supervisor deleted a renamed directory together with a replica that had moved. It now keeps both.
 
+## Recoveries by 0.2.0
+
+They made no id, so the upgraded group and its discarded data both had id 0. With `--upgrade`, the first script ended in a crash loop, and with `--flush` too in a halted chain.
+
+Disks with id 0 now make no quorum, so the first start creates a history. Once that is irrevocable, no log with id 0 joins it. Comparing log ids is not enough, because the discarded
+log can be the shorter one. Such a replica renames its directory and catches up, even beside a single survivor. The cost is that a valid backup of 0.2.0 saves no transfer
+when it is restored beside upgraded data. The test is `no_legacy_log_joins_or_outvotes_a_group_that_has_run_since_its_upgrade`. The model's first history now has id 1.
+
 ## Rejected
 
 | Option | Why not |
@@ -71,7 +79,7 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 
 ## Limits
 
-- Recoveries by 0.2.0 and earlier made no id, so their discarded disks and backups are not recognized.
+- A disk that a recovery by 0.2.0 discarded is not recognized at its group's first start after the upgrade.
 - Raw copies of two disks carry their votes, so they create no history.
 - Only a replica that has the irrevocable mark stops original disks.
 

@@ -22,8 +22,17 @@ found it. The simulation's one-way cuts took 1,040 and 1,056 ms on their first s
 Each checker makes up to one call a checkpoint. The aggregator's tables grow by 8 bytes a checkpoint. Whoever holds a lost or forged proof
 under the current key can halt the network until the key is rotated.
 
-**Not covered.** An attestation names no checkpoint, and its format is public. So one that was issued before an unmarked rollback of the aggregator
-can still be submitted after it, if the header's predecessor survived.
+**A gap in that version.** An attestation names no checkpoint, so one from before an unmarked rollback was still accepted after it.
+`known/attestation_outlives_rollback.py` delays one call of the example chain, and created 900,000 units.
+
+The checker's last call for a witness now names the header, and always has its latest checkpoint. The aggregator keeps the last 128 such hashes of each chain in memory,
+and refuses any other header with claims. No disk has that list, so no rollback keeps it. Signing a checkpoint or a nonce too was rejected, because the attestation's format is public.
+
+It costs one call to the leader for every epoch with claims, and a second check of those in flight when the leader changes. Speed was not measured; the simulation's latency limits hold.
+Its test is `an_attested_header_with_claims_is_certified_only_by_a_process_that_has_confirmed_them`.
+
+`chains_halt_when_the_whole_aggregator_is_restored` then failed on a new schedule: a chain whose next epoch had a lost claim submitted nothing, so it never learned of the halt.
+A sequencer with a problem now asks for the halt every second.
 
 **A regression.** Checkpoints that earlier releases archived had no hash row. A later tester showed that one claim under such a checkpoint stalled its whole chain while the object store
 was down (`leads/old_claim_stalls_chain_without_store.py`). The leader now backfills those rows with a new stored command, 2,048 checkpoints at a time. The stall remains possible until
@@ -37,4 +46,4 @@ from the aggregator until the rotation, and a certified one was an accepted limi
 `an_earlier_copy_of_the_deployment_refuses_the_key_of_a_later_recovery`.
 
 The simulation's forged claim now halts the aggregator, so its check of halts omits exactly those that name the forged sequence. Two tests in `abandonment.rs`
-need an attested forged header, which only a checker of release 0.2.0 gives. They run unchanged against a mock of that checker.
+need an attested forged header, which only a checker of release 0.2.0 gives. They run unchanged against a mock of that checker, which names the header but no checkpoint.
