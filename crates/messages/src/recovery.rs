@@ -45,8 +45,6 @@ pub struct GetRecoveryStatus;
 pub struct RecoveryStatus {
     pub halt: Option<Halt>,
     pub last_loss: Option<AcceptedLoss>,
-    /// The losses before `last_loss`, oldest first, without those that release 0.2.0 has overwritten.
-    pub earlier_losses: Vec<AcceptedLoss>,
     /// By chain id.
     pub certified_heights: Vec<Height>,
 }

@@ -11,10 +11,10 @@ use crate::history::{
     Decision, HistoryReport, change_history, decide_history, may_discard_data, rename_directory,
     restart_process,
 };
-use crate::messages::Refusal;
+use crate::messages::{ControlRequest, Refusal};
 use crate::peers::PeerError;
 use crate::startup::probe_peer;
-use crate::types::PerReplica;
+use crate::types::{PerReplica, list_peers};
 
 /// The replica has asked for a restart of its process.
 pub(crate) struct Restarting;
@@ -166,6 +166,10 @@ impl<'a> GateRounds<'a> {
         // The operator must not be told to move away the disk that the group is about to continue.
         if !is_undone && reports.iter().any(|report| report.is_undone(&reports)) {
             self.publish_waiting_role();
+            // A running peer refuses the ping, and then compares the histories too.
+            let peers = list_peers(context.peers.own_index);
+            join_all(peers.map(|index| context.peers.call_peer(index, &ControlRequest::Ping)))
+                .await;
             return Ok(());
         }
         let role = Role::Diverged {

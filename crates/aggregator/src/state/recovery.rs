@@ -67,8 +67,7 @@ impl AggregatorState {
     pub fn build_recovery_status(&self) -> RecoveryStatus {
         let RecoveryState { halt, last_loss } = self.recovery;
         let certified_heights = self.chains.iter().map(|entry| entry.header.height).collect();
-        let earlier_losses = self.earlier_losses.clone();
-        RecoveryStatus { halt, last_loss, earlier_losses, certified_heights }
+        RecoveryStatus { halt, last_loss, certified_heights }
     }
 
     /// Returns `false`, and changes nothing, if the command does not fit the state.
@@ -166,10 +165,6 @@ impl AggregatorState {
             registry_version,
             accepted_at_ms,
         });
-        if let Some(previous) = loss.and(self.recovery.last_loss) {
-            self.earlier_losses.push(previous);
-            Key::EarlierLosses.write_value(store, &self.earlier_losses);
-        }
         self.recovery = RecoveryState { halt: None, last_loss: loss.or(self.recovery.last_loss) };
         Key::Recovery.write_value(store, &self.recovery);
         true

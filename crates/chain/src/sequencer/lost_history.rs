@@ -61,15 +61,17 @@ pub async fn fetch_last_loss(
 
 /// Returns the losses that the operator has accepted as of `view`, oldest first.
 async fn fetch_losses(chain: &Chain, view: &ChainView) -> Result<Vec<AcceptedLoss>, Interruption> {
-    let status = chain.context.aggregator.call(GetRecoveryStatus).await;
-    let status = status.map_err(|error| Interruption::Conflict(error.to_string()))?;
-    match status.last_loss {
-        None => Ok(Vec::new()),
-        Some(loss) if loss.registry_version <= view.quota.registry_version => {
-            Ok([status.earlier_losses, vec![loss]].concat())
-        }
-        Some(_) => Err(Interruption::Conflict("a loss was accepted during recovery".to_owned())),
+    let losses = chain
+        .context
+        .aggregator
+        .call(GetRecoveryStatus)
+        .await
+        .map(|it| Vec::from_iter(it.last_loss));
+    let losses = losses.map_err(|error| Interruption::Conflict(error.to_string()))?;
+    if losses.last().is_some_and(|loss| loss.registry_version > view.quota.registry_version) {
+        return Err(Interruption::Conflict("a loss was accepted during recovery".to_owned()));
     }
+    Ok(losses)
 }
 
 /// Returns the header at `height`, with the first of `losses` that followed it. A chain can miss several.

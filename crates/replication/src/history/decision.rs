@@ -125,7 +125,8 @@ impl HistoryReport {
         };
         let mut histories = reports.iter().map(Self::get_history);
         !histories.any(|other| other.get_id() == history.get_id() && other.is_irrevocable())
-            && reports.iter().any(is_returned)
+            // Two returned disks are a quorum by themselves.
+            && reports.iter().filter(|other| is_returned(other)).count() == 1
     }
 
     /// Returns whether this replica has to start empty, so that the group continues the log of a returned
