@@ -107,6 +107,10 @@ impl ReplicaContext {
         let recovered = Report::new(&log.get_hard_state(), log.get_last_id());
         let history_file = Arc::new(HistoryFile::new(directory.clone()));
         let stored = match log.get_history() {
+            Some(stored) if log.get_last_id() == flushed.id => {
+                let (file, flushed_id) = (history_file.clone(), flushed.id);
+                host.run_blocking(move || file.select_later_history(stored, flushed_id)).await?
+            }
             Some(stored) => stored,
             None => {
                 let file = history_file.clone();

@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use buttonwood_storage::{DataDirectory, StorageError, indicates_damage};
 use parking_lot::Mutex;
 
-use super::History;
+use super::{History, StoredHistory};
 use crate::checksummed_file::{read_value, save_value};
 use crate::log::Log;
+use crate::types::LogId;
 
 const HISTORY_FILE: &str = "history";
 
@@ -33,6 +34,20 @@ impl HistoryFile {
             Err(cause) => Err(StorageError::Io { operation: "read", path, cause }),
             Ok(history) => Ok(history.unwrap_or_default()),
         }
+    }
+
+    /// Returns `stored`, which is from a log without entries after the state at `flushed_id`, unless that
+    /// log has lost the change to a later history, in which that state was flushed.
+    pub fn select_later_history(
+        &self,
+        stored: StoredHistory,
+        flushed_id: Option<LogId>,
+    ) -> Result<StoredHistory, StorageError> {
+        let history = self.read_history()?;
+        let is_later = ![stored.history.get_id(), History::default().get_id()]
+            .contains(&history.get_id())
+            && (stored.history.get_base_log_id()..flushed_id).contains(&history.get_base_log_id());
+        Ok(if is_later { StoredHistory { history, ..StoredHistory::default() } } else { stored })
     }
 
     /// Makes the file hold the history of `log`, and returns whether it had to be written.

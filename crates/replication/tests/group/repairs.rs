@@ -320,6 +320,19 @@ fn three_replicas_with_different_corrupt_entries_fill_each_others_gaps() {
 }
 
 #[test]
+fn a_replica_whose_log_is_truncated_before_it_joined_its_history_catches_up() {
+    let mut cluster = start_purged_cluster();
+    let machine = cluster.machines[1];
+    cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+    cluster.simulation.restart_process(machine);
+    cluster.assert_converged(&[0, 1, 2]);
+    cluster.simulation.fail_machine(machine, Failure::ProcessCrash);
+    cluster.get_disk(1).open(FIRST_SEGMENT.as_ref()).unwrap().set_length(4096).unwrap();
+    cluster.simulation.restart_process(machine);
+    cluster.assert_durable(1);
+}
+
+#[test]
 fn a_damaged_replica_with_the_longest_log_is_rebuilt_from_peers_that_have_applied_nothing() {
     for lacks_first_segment in [false, true] {
         let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
