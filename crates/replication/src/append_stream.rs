@@ -87,8 +87,11 @@ impl AppendConnection {
             }
             let result = session.receive_response().await.transpose()?;
             session.connection.has_failed = result.is_err();
+            let AppendConnection { peers, target, .. } = &*session.connection;
+            if let Err(PeerError::Timeout(_)) = result {
+                peers.append_timeout_times.lock()[usize::from(*target)] = Some(Instant::now());
+            }
             if let Ok(Ok(accepted_id)) = &result {
-                let AppendConnection { peers, target, .. } = &*session.connection;
                 peers.lazy_follower.record_acceptance(*target, accepted_id.map(Into::into));
                 let overdue_index = *peers.overdue_purge_index.lock();
                 session.is_too_far_behind = accepted_id.map(|id| id.index) < overdue_index;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_runtime::{Backoff, BoxFuture};
+use buttonwood_transport::RpcClient;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,7 +19,7 @@ use crate::Role;
 use crate::context::ReplicaContext;
 use crate::leader_placement::hand_over;
 use crate::log::SYNC_STALL_TIME;
-use crate::messages::{ControlRequest, Refusal, Response};
+use crate::messages::{ControlRequest, ControlService, Refusal, Response};
 use crate::raft_types::Raft;
 use crate::types::{LogId, list_peers};
 
@@ -28,6 +30,11 @@ pub(crate) const FITNESS_CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const SYMPTOM_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader that has applied none of its committed entries for this long is waiting for its disk.
 const APPLY_STALL_TIME: Duration = Duration::from_secs(2);
+/// A leader whose log has not changed for this long tests its disk with a write. A stalled read may be what
+/// keeps it from proposing.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Exceeds a jumbo frame.
+const LINK_PROBE_BYTES: usize = 12 << 10;
 /// A peer's disk is better than a stalled one if its syncs are this many times shorter.
 const MIN_SYNC_SPEEDUP: u32 = 4;
 /// The pause after an attempt to hand over doubles from the minimum to the maximum, until there has
@@ -79,6 +86,10 @@ pub(crate) enum Impairment {
     },
     /// The most important first, so that the lesser list is the lesser impairment.
     MissingNeeds(Vec<LeaderNeed>),
+    /// The appends of `leader` to both followers have timed out since its last commit.
+    LostAppends {
+        leader: u8,
+    },
 }
 
 pub(crate) async fn list_missing_needs(context: &ReplicaContext) -> Vec<LeaderNeed> {
@@ -103,11 +114,38 @@ pub(crate) async fn compare_fitness(
             let wait = raft.wait(Some(MAX_LEADER_CHECK_TIME));
             wait.applied_index_at_least(Some(committed_id.index), "fitness").await.is_ok()
         }
+        Impairment::LostAppends { leader } => {
+            log.estimate_sync_duration() < SYNC_STALL_TIME
+                && can_lead_other_follower(context, leader).await
+        }
         Impairment::MissingNeeds(needs) => {
             list_missing_needs(context).await < needs && log.get_sync_age() < SYNC_STALL_TIME
         }
     };
     Ok(Response::IsFitter(is_fitter && matches!(*context.role.borrow(), Role::Follower { .. })))
+}
+
+/// Returns whether a large message reaches the other follower of `leader`, whose log is no longer.
+async fn can_lead_other_follower(context: &ReplicaContext, leader: u8) -> bool {
+    let peers = &context.peers;
+    let other = list_peers(peers.own_index).find(|index| *index != leader);
+    let other = other.expect("a replica has two peers");
+    let request = ControlRequest::GetLastLogId { padding: vec![0; LINK_PROBE_BYTES] };
+    // A connection of its own, because a lost message blocks those after it.
+    let client = RpcClient::<ControlService>::new(&peers.endpoint, peers.get_node_id(other));
+    let reply = client.call(&peers.history.build_request(request), MAX_LEADER_CHECK_TIME).await;
+    let response = reply.map(|reply| peers.accept_reply(other, reply));
+    matches!(response, Ok(Ok(Response::LastLogId(id))) if id <= peers.log.get_last_id())
+}
+
+/// Makes `successor` campaign without this leader's uncommitted entries, which it would wait for in vain.
+async fn hand_over_without_entries(context: &ReplicaContext, successor: u8) {
+    let peers = &context.peers;
+    let Some(vote) = peers.log.get_vote().filter(|vote| vote.voted_for == peers.own_index) else {
+        return;
+    };
+    let request = ControlRequest::TransferLeadership { vote, successor, last_log_id: None };
+    join_all(list_peers(peers.own_index).map(|index| peers.call_peer(index, &request))).await;
 }
 
 /// Runs forever.
@@ -124,7 +162,10 @@ pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raf
             found = Box::pin(watch_symptoms(context, raft, &mut role_backoff)) => found,
         };
         tracing::warn!(successor, ?impairment, "handing over to a fitter replica");
-        hand_over(context, successor).await;
+        match impairment {
+            Impairment::LostAppends { .. } => hand_over_without_entries(context, successor).await,
+            _ => hand_over(context, successor).await,
+        }
     }
 }
 
@@ -150,7 +191,7 @@ async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, Im
     }
 }
 
-/// Returns a successor once applying has stalled, or the role's test fails, here but not there.
+/// Returns a successor once appending or applying has stalled, or the role's test fails, here but not there.
 async fn watch_symptoms(
     context: &ReplicaContext,
     raft: &Raft,
@@ -162,9 +203,33 @@ async fn watch_symptoms(
         [metrics.last_applied, metrics.local_committed].map(|id| id.map(LogId::from))
     };
     let (mut progress_id, mut progressed_at) = (None, Instant::now());
+    let peers = &context.peers;
+    let (mut last_committed_id, mut committed_at) = (None, Instant::now());
+    let (mut written_id, mut written_at) = (None, Instant::now());
     loop {
         sleep(SYMPTOM_INTERVAL).await;
-        let [applied_id, committed_id] = read_ids();
+        let ([applied_id, committed_id], last_id) = (read_ids(), peers.log.get_last_id());
+        if last_id != written_id {
+            (written_id, written_at) = (last_id, Instant::now());
+        } else if written_at.elapsed() >= DISK_PROBE_INTERVAL && peers.log.get_sync_age().is_zero()
+        {
+            peers.log.rewrite_hard_state(false);
+            written_at = Instant::now();
+        }
+        if committed_id != last_committed_id || committed_id >= last_id {
+            (last_committed_id, committed_at) = (committed_id, Instant::now());
+        }
+        let timeout_times = *peers.append_timeout_times.lock();
+        if list_peers(peers.own_index).all(|it| timeout_times[usize::from(it)] > Some(committed_at))
+        {
+            backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
+            let impairment = Impairment::LostAppends { leader: peers.own_index };
+            if let Some(successor) = find_fitter_peer(context, &impairment).await
+                && read_ids()[1] == committed_id
+            {
+                return (successor, impairment);
+            }
+        }
         if applied_id != progress_id || applied_id >= committed_id {
             (progress_id, progressed_at) = (applied_id, Instant::now());
         }

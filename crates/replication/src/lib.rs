@@ -40,6 +40,7 @@ mod role;
 mod saved_record;
 mod server;
 mod settings;
+mod slow_heartbeats;
 mod snapshot_transfer;
 mod startup;
 mod state;

@@ -169,6 +169,10 @@ pub(crate) enum ControlRequest {
     Ping,
     /// Asks a follower whether the leader of this vote is silent towards it too.
     ConfirmSilence(Vote),
+    /// The padding tests whether full-size packets arrive.
+    GetLastLogId {
+        padding: Vec<u8>,
+    },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -248,6 +252,7 @@ pub(crate) enum Response {
         last_log_id: Option<LogId>,
     },
     LogEntry(Entry),
+    LastLogId(Option<LogId>),
     FragmentSent {
         previous_id: Option<LogId>,
     },

@@ -12,12 +12,14 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+use tokio::time::Instant;
 
 use crate::append_stream::AppendConnection;
 use crate::applier::{Snapshot, SnapshotData};
 use crate::messages::{ControlRequest, Response};
 use crate::peers::{PeerError, Peers};
 use crate::raft_types::{RaftVote, Types};
+use crate::slow_heartbeats::MIN_ROUND_TRIPS_PER_TIMEOUT;
 use crate::snapshot_transfer::send_snapshot;
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
@@ -72,7 +74,12 @@ impl RaftNetworkV2<Types> for PeerClient {
         _option: RPCOption,
     ) -> RpcResult<AppendResult<Types>> {
         self.peers.record_commit(request.leader_commit.map(Into::into));
-        match self.peers.call_peer(self.target, &ControlRequest::Heartbeat(request.into())).await? {
+        let (started_at, request) = (Instant::now(), ControlRequest::Heartbeat(request.into()));
+        let result = self.peers.call_peer(self.target, &request).await;
+        let is_slow =
+            started_at.elapsed() * MIN_ROUND_TRIPS_PER_TIMEOUT >= self.peers.election_timeout;
+        self.peers.slow_heartbeats.record_heartbeat(self.target, result.is_ok().then_some(is_slow));
+        match result? {
             Response::Append(response) => Ok(response.into()),
             _ => Err(PeerError::UnexpectedResponse.into()),
         }

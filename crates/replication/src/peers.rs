@@ -16,6 +16,7 @@ use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
 use crate::pre_vote_block::PreVoteBlock;
 use crate::purge::LogPins;
+use crate::slow_heartbeats::SlowHeartbeats;
 use crate::temporary_fence::TemporaryFence;
 use crate::types::{LogId, PerReplica};
 use crate::watermark::Watermark;
@@ -67,6 +68,10 @@ pub(crate) struct Peers {
     /// `None` at `own_index`.
     control_clients: PerReplica<Option<RpcClient<ControlService>>>,
     call_timeout: Duration,
+    pub election_timeout: Duration,
+    pub slow_heartbeats: SlowHeartbeats,
+    /// When an append to each follower last timed out.
+    pub append_timeout_times: Mutex<PerReplica<Option<tokio::time::Instant>>>,
 }
 
 /// Returns the index of a peer that a replica service has admitted.
@@ -109,6 +114,9 @@ impl Peers {
             own_record,
             group,
             control_clients,
+            election_timeout,
+            slow_heartbeats: SlowHeartbeats::default(),
+            append_timeout_times: Mutex::default(),
             call_timeout: election_timeout.saturating_mul(2),
         }
     }

@@ -144,6 +144,9 @@ async fn handle_control(
         ControlRequest::ListMissingNeeds => {
             Ok(Response::MissingNeeds(list_missing_needs(context).await))
         }
+        ControlRequest::GetLastLogId { .. } => {
+            Ok(Response::LastLogId(context.peers.log.get_last_id()))
+        }
         ControlRequest::Ping => Ok(Response::Pong),
         ControlRequest::ConfirmSilence(vote) => {
             let last_log_id = Box::pin(confirm_silence(context, vote)).await?;

@@ -26,6 +26,7 @@ use crate::raft_types::{Raft, Runtime};
 use crate::repair::{rebuild_damaged_state, rebuild_state_at_start, scan_storage, write_parity};
 use crate::role::publish_roles;
 use crate::saved_record::save_record;
+use crate::slow_heartbeats::request_fresh_heartbeats;
 use crate::types::Vote;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(25);
@@ -61,6 +62,7 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     if context.peers.endpoint.get_host().get_object_store().is_some() {
         tasks.spawn(offload_history(context.clone()));
     }
+    tasks.spawn(request_fresh_heartbeats(context.clone(), raft.clone()));
     tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());
     tasks.spawn(async move { hand_over_when_impaired(&task_context, &task_raft).await });

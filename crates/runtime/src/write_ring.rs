@@ -1,10 +1,10 @@
-//! [`WriteRing`]: durable writes through io_uring, which wake no other thread of the process.
+//! [`WriteRing`]: durable writes through io_uring, which need no blocking thread of the runtime.
 
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
-use io_uring::{IoUring, Probe, opcode, types};
+use io_uring::{IoUring, Probe, opcode, squeue, types};
 use rustix::fs::{FlockOperation, flock};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -23,6 +23,7 @@ impl WriteRing {
         if !probe.is_supported(opcode::Write::CODE) {
             return Err(io::ErrorKind::Unsupported.into());
         }
+        ring.submitter().register_files(&[-1])?;
         // SAFETY: `ring` owns its descriptor, and nothing replaces `ring`.
         #[allow(unsafe_code)]
         let registered = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) };
@@ -40,6 +41,8 @@ impl WriteRing {
         // A write can outlive a killed process, and keeps this lock meanwhile. See
         // `File::wait_for_orphaned_writes`.
         flock(file, FlockOperation::NonBlockingLockShared)?;
+        // A worker would resolve a plain descriptor later, perhaps after a cancellation has closed it.
+        self.0.get_ref().submitter().register_files_update(0, &[file.as_raw_fd()])?;
         let mut buffer = ManuallyDrop::new(vec![0; bytes.len() + DIRECT_IO_ALIGNMENT_BYTES]);
         let start = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT_BYTES);
         let aligned = &mut buffer[start..start + bytes.len()];
@@ -48,12 +51,14 @@ impl WriteRing {
         while written_bytes < aligned.len() {
             let remaining = &aligned[written_bytes..];
             let length = u32::try_from(remaining.len()).map_err(io::Error::other)?;
-            let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), remaining.as_ptr(), length)
+            let entry = opcode::Write::new(types::Fixed(0), remaining.as_ptr(), length)
                 .offset(offset + written_bytes as u64)
                 .rw_flags(libc::RWF_DSYNC)
-                .build();
+                .build()
+                // Otherwise this thread starts the write, and may wait for the file system's journal.
+                .flags(squeue::Flags::ASYNC);
             // SAFETY: `buffer` is freed only after the last completion. An error or a cancellation
-            // leaks it. The kernel takes its own reference to `file` during `submit`.
+            // leaks it. The ring has its own reference to `file`.
             #[allow(unsafe_code)]
             unsafe { self.0.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
             self.0.get_mut().submit()?;

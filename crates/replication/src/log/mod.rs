@@ -296,8 +296,13 @@ impl Log {
     /// Continues in a new segment. Once that is synced, the earlier ones hold nothing but entries
     /// that a restart needs.
     pub fn start_new_segment(&self) {
+        self.rewrite_hard_state(true);
+    }
+
+    /// Causes a write and a sync, although nothing has changed.
+    pub fn rewrite_hard_state(&self, needs_new_segment: bool) {
         let State { batch, hard_state, .. } = &mut *self.lock_state();
-        batch.needs_new_segment = true;
+        batch.needs_new_segment |= needs_new_segment;
         batch.records.push(Record::HardState(Box::new(hard_state.clone())));
         self.0.batch_queued.notify_one();
     }

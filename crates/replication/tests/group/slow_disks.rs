@@ -144,3 +144,10 @@ fn a_supervised_follower_that_applied_unsynced_entries_rejoins_beside_a_dead_lea
     cluster.simulation.restart_process(cluster.machines[1]);
     cluster.assert_converged(&[1, 2]);
 }
+
+#[test]
+fn a_leader_whose_disk_stalls_hands_over_although_it_proposes_nothing() {
+    let mut cluster = start_cluster(1, &[0]);
+    cluster.run_for_ms(8_000);
+    assert!(cluster.is_leader(1) || cluster.is_leader(2));
+}

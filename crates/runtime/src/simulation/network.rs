@@ -79,6 +79,8 @@ pub(super) struct Network {
     pub receive_rates: BTreeMap<MachineId, u64>,
     /// All that those connections have delivered.
     pub limited_bytes: u64,
+    /// A larger write of such a machine never arrives, and blocks its connection.
+    pub max_write_bytes: BTreeMap<MachineId, usize>,
     pub trace_hash: u64,
     /// The machine that last listened on each address.
     address_owners: BTreeMap<String, MachineId>,
@@ -87,6 +89,13 @@ pub(super) struct Network {
     /// The sockets that may have segments in flight.
     sending_sockets: BTreeSet<SocketId>,
     next_socket: SocketId,
+}
+
+impl super::Simulation {
+    /// Loses each write of `machine` that exceeds `max_bytes`, as an MTU black hole does.
+    pub fn drop_large_writes(&mut self, machine: MachineId, max_bytes: usize) {
+        self.network.lock().max_write_bytes.insert(machine, max_bytes);
+    }
 }
 
 impl Network {
@@ -99,6 +108,7 @@ impl Network {
             powered_off_machines: BTreeSet::new(),
             receive_rates: BTreeMap::new(),
             limited_bytes: 0,
+            max_write_bytes: BTreeMap::new(),
             trace_hash: 0,
             address_owners: BTreeMap::new(),
             listeners: BTreeMap::new(),
@@ -283,6 +293,11 @@ impl Network {
     fn take_due_segment(&mut self, sender: SocketId) -> Option<Segment> {
         let destination = self.sockets.get(&get_peer(sender))?.machine;
         let state = self.sockets.get_mut(&sender)?;
+        if let (_, Segment::Data(bytes)) = state.in_flight.front()?
+            && self.max_write_bytes.get(&state.machine).is_some_and(|max| bytes.len() > *max)
+        {
+            return None;
+        }
         let is_deliverable = state.in_flight.front()?.0.max(state.held_until_ms) <= self.now_ms
             && !self.blocked_links.contains(&(state.machine, destination))
             && !self.powered_off_machines.contains(&destination);
