@@ -9,4 +9,4 @@ Independent testers, both models, found two causes on 71e131e. In each, the wron
 
 Deferring every later operation was rejected, because a failed object store would then delay other senders.
 
-**Cost.** A request takes one certification for each 1,000 operations or 10,000 outputs to one chain. Speed was not measured.
+**Cost.** A request took one certification for each 1,000 operations, until [H30](H30-large-batch-at-fixed-cadence.md) moved the split to the chain. See also [A32](A32-quota-reorders-batch.md).

@@ -1,6 +1,8 @@
 # H31: a search waits for a closed chain
 
-**Found by** an independent tester, a model. **Open**, with no fix attempted. `hub/search_waits_for_closed_chain.py` is its expected failure.
+**Found by** an independent tester, a model, with `hub/search_waits_for_closed_chain.py`.
 
-Each search takes 2 s if a closed chain's replicas are gone. The fix of A20 caused it: the gateway asks closed chains too, and keeps no record of a failure.
-That fix is kept, because a closed source's settled transfers used to vanish from searches.
+Each search took 2 s if a closed chain's replicas were gone, because A20's fix kept no record of a timeout. A gateway now probes such a chain in the background,
+and searches name it in `unanswered_chains` at once until it answers or is reopened. Searches before the first timeout still wait.
+
+**Test.** `wire::searches_skip_a_silent_closed_chain_until_it_answers_a_probe`.

@@ -25,3 +25,6 @@ A second gateway still answers each copy at most once: 198 of the 600. Until the
 | Signing the gateway's identity | It breaks every existing member's software, and gateways behind one address |
 
 Test: `copies_from_another_gateway_leave_half_of_the_allowance`.
+
+Later, old calls got a separate allowance of 50 a second and 1 at once, so they take nothing from current calls. The test is now
+`copies_from_another_gateway_leave_the_whole_allowance`. A chain can thus have 5 calls at the hub. Copies are still answered, so the script still fails.

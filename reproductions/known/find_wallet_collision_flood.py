@@ -29,6 +29,9 @@ def test_collisions(network, is_control):
     for _ in range(4):
         time.sleep(2)
         started_at, response = time.monotonic(), network.call_checked("FindWallet", request)
+        while token := response.pop("nextPageToken", None):
+            for name, value in network.call_checked("FindWallet", request | {"pageToken": token}).items():
+                response[name] = response[name] + value if name in response else value
         log(f"after {time.monotonic() - started_at:.3f} s:", response)
     return response == {"chains": [0]}, f"expected chains [0] from an idle, healthy network; got {response}"
 

@@ -2,6 +2,7 @@
 
 By default the long-lived pool is filled with records that never expire. `--short-lived` fills the pool of the SDKs' default
 lifetime. `--clients N` limits the source addresses. `--local` uses connections from 127.0.0.1 alone. `--control` fills nothing.
+`--funded` signs the flood with a funded wallet.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import collections
 import http.client
 import json
 import os
+import sys
 import time
 
 from network import INITIAL_BALANCE, TOKEN, describe_outcome, encode_operation, log, run_test
@@ -20,8 +22,8 @@ CENTURY_MS = 100 * 365 * 86_400_000
 def fill_client_budget(network, source_address, lifetime_ms, batch_size):
     """Returns the number of refusals that the chain has recorded for one client."""
     connection = http.client.HTTPConnection(network.gateways[0], source_address=(source_address, 0), timeout=30)
-    wallet, record_count = Wallet(os.urandom(32)), 0
-    outputs = [Output(0, network.wallets[1].address, TOKEN, 1, "")]
+    wallet, record_count = network.wallets[0] if "--funded" in sys.argv else Wallet(os.urandom(32)), 0
+    outputs = [Output(0, network.wallets[1].address, TOKEN, 2 * INITIAL_BALANCE, "")]
     while True:
         operations = [
             encode_operation(network.sign_operation(wallet, 0, outputs, lifetime_ms=lifetime_ms))

@@ -168,7 +168,7 @@ impl Gateway {
         self.searches.probes.lock().entry(chain).or_insert_with(|| JoinSet::from_iter([probe]));
     }
 
-    async fn confirm_registry(&self) -> Result<(), ApiError> {
+    pub async fn confirm_registry(&self) -> Result<(), ApiError> {
         let registry = timeout(CHAIN_TIMEOUT, self.backend.fetch_registry()).await;
         registry.ok().flatten().map(drop).ok_or_else(|| {
             let message = "cannot ask the aggregator which chains exist and are open";

@@ -52,7 +52,7 @@ pub(crate) struct Submitter {
 /// The permit is held until the results are read, which bounds what a slow reader leaves behind.
 pub(crate) struct SubmissionResults {
     pub response: proto::SubmitBatchResponse,
-    _permit: Permit,
+    pub permit: Permit,
 }
 
 /// Holds only the routes that have a call, so the admission limits bound it.
@@ -92,7 +92,7 @@ struct CallGuard {
 impl Submitter {
     fn send_results(self, results: impl Iterator<Item = CallResult<OperationReceipt>>) {
         let response = build_response(self.ids.into_iter().zip(results), self.format);
-        self.sender.send(SubmissionResults { response, _permit: self.permit }).ok();
+        self.sender.send(SubmissionResults { response, permit: self.permit }).ok();
     }
 }
 

@@ -137,7 +137,10 @@ impl Gateway {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let mut response = self.start_request(client, &request, &sender)?;
         drop((sender, request));
+        // One chain's results count as in flight while the call waits for another's.
+        let mut permits = Vec::new();
         while let Some(results) = receiver.recv().await {
+            permits.push(results.permit);
             append_response(&mut response, results.response);
         }
         response.results.sort_unstable_by_key(|result| result.id);

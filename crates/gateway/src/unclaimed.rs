@@ -148,6 +148,11 @@ impl Listing<'_> {
         let answers = destinations.into_iter().map(|(destination, ids)| {
             gateway.query_chain(client, destination, async move {
                 let positions = Vec::from_iter(ids.keys().copied());
+                if gateway.backend.get_registry().is_chain_closed(destination) {
+                    // The operator may have reopened it.
+                    gateway.confirm_registry().await?;
+                }
+                gateway.check_chain(destination).await?;
                 let registry = gateway.backend.get_registry();
                 let unserved_wait = match registry.is_chain_closed(destination) {
                     true => Some(ClaimWait::ClosedDestination),

@@ -6,6 +6,7 @@ use buttonwood_api::limits::MAX_REQUEST_BYTES;
 use buttonwood_api::listing::format_page_token;
 use buttonwood_api::{proto, read_connect_error};
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
+use buttonwood_client::messages::listing::{EntryId, EntryKind, HistoryEntry};
 use buttonwood_client::protocol::{Address, ChainId, RegistryChange, RegistryEntry};
 use buttonwood_client::{ApiError, ErrorCode};
 use buttonwood_gateway::GatewaySettings;
@@ -249,13 +250,7 @@ async fn a_search_does_not_end_before_the_registry_is_confirmed() {
 #[tokio::test]
 async fn a_search_calls_a_chain_closed_only_after_the_registry_is_confirmed() {
     let server = MockServer::start().await;
-    for is_active in [false, false, true] {
-        let network = &mut server.lock_chains().network;
-        server.lock_state().stale_registry = Some(network.registry.clone().into());
-        let change = RegistryChange::SetChainActive { chain: ChainId(1), is_active };
-        let entry = RegistryEntry { update: network.sign_update(change), retirement: None };
-        network.registry.apply_entry(entry).unwrap();
-    }
+    set_chain_activity(&server, &[false, false, true]);
     let request = json!({"transferId": TRANSFER_ID});
     let stale_registry = server.lock_state().stale_registry.clone();
     assert_eq!(post_json(&server, "FindTransfers", &request).await, (200, json!({})));
@@ -346,12 +341,8 @@ async fn waiting_statuses_count_their_answered_outputs_too() {
 #[tokio::test]
 async fn searches_skip_a_silent_closed_chain_until_it_answers_a_probe() {
     let server = MockServer::start().await;
-    for _ in 0..2 {
-        let network = &mut server.lock_chains().network;
-        let change = RegistryChange::SetChainActive { chain: ChainId(1), is_active: false };
-        let entry = RegistryEntry { update: network.sign_update(change), retirement: None };
-        network.registry.apply_entry(entry).unwrap();
-    }
+    set_chain_activity(&server, &[false, false]);
+    server.lock_state().stale_registry = None;
     server.rewrite_replies(|chain, reply| match chain {
         ChainId(1) => refuse_call(ErrorCode::Unavailable),
         _ => reply,
@@ -385,4 +376,68 @@ async fn a_replicas_port_spaces_its_status_fetches_by_the_chain_count() {
         assert_eq!(post_json(&server, "GetNetworkStatus", json!({})).await.0, 200);
     }
     assert!(started_at.elapsed() >= 3 * Duration::from_millis(400));
+}
+
+/// Applies each of `values` to chain 1. The server's cached registry lacks the last.
+fn set_chain_activity(server: &MockServer, values: &[bool]) {
+    for &is_active in values {
+        let network = &mut server.lock_chains().network;
+        server.lock_state().stale_registry = Some(network.registry.clone().into());
+        let change = RegistryChange::SetChainActive { chain: ChainId(1), is_active };
+        let entry = RegistryEntry { update: network.sign_update(change), retirement: None };
+        network.registry.apply_entry(entry).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_senders_listing_asks_a_destination_that_only_a_stale_registry_calls_closed() {
+    let server = MockServer::start().await;
+    let exit = withdraw_once(&server.connect().await, 0).await.unwrap().get_exits()[0];
+    set_chain_activity(&server, &[false, false, true]);
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    server.rewrite_next_reply(move |reply| {
+        let Ok(ChainReply::ListHistory(mut page)) = reply else { panic!("{reply:?}") };
+        let payment = exit.payment;
+        page.entries.items.push(HistoryEntry {
+            id: EntryId(1),
+            kind: EntryKind::Sent,
+            height: page.height,
+            timestamp_ms: 0,
+            source: ChainId(0),
+            destination: ChainId(1),
+            exit: Some((exit.position, payment.claim_mode)),
+            sender: payment.sender,
+            recipient: payment.recipient,
+            token: payment.token,
+            amount: payment.amount,
+            transfer_id: payment.transfer_id,
+        });
+        Ok(ChainReply::ListHistory(page))
+    });
+    let request = json!({"chain": 0, "wallet": exit.payment.sender.to_string(), "role": "WALLET_ROLE_SENDER"});
+    let (_, page) = post_json(&server, "ListUnclaimedTransfers", request).await;
+    assert_eq!(page["unansweredChains"][0]["chain"], 1, "{page}");
+    assert!(matches!(server.lock_state().requests.last(), Some(ChainRequest::FilterUnclaimed(_))));
+}
+
+#[tokio::test]
+async fn finished_results_count_while_their_batch_waits_for_another_chain() {
+    let settings = GatewaySettings { max_items_per_chain: 10_000, ..GatewaySettings::default() };
+    let server = MockServer::start().await.start_peer(settings).await;
+    let client = server.connect().await;
+    let large = sign_withdrawal(&client, 0, &[build_output(2, 1); 1_000]).await;
+    let mut operations = vec![proto::Operation::from(&large); 6];
+    let probe = json!({"operations": operations, "encodedOnly": true});
+    operations.push((&sign_withdrawal(&client, 1, &[build_output(2, 1)]).await).into());
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    server.lock_state().requests.clear();
+    let send_probe = async {
+        server.wait_for_requests(2).await;
+        post_json(&server, "SubmitBatch", probe).await
+    };
+    let (_, body) = tokio::select! {
+        response = post_json(&server, "SubmitBatch", json!({"operations": operations})) => response,
+        response = send_probe => response,
+    };
+    assert_eq!(body["results"][0]["error"]["code"], "OVERLOADED");
 }

@@ -75,7 +75,12 @@ impl Execution<'_> {
         {
             sender.send(()).ok();
         }
-        let height = job.decisions.required_height;
+        let mut height = job.decisions.required_height;
+        if !job.decisions.deferred_operations.is_empty() {
+            // The call resolves them now, so that they can join this draft. It then waits for the certificate itself.
+            self.executor.draft.status.has_work |= height == self.executor.draft.content.height;
+            height = Height(0);
+        }
         self.add_reply(height, PendingReply::Operations(job.reply, Ok(job.decisions)));
         None
     }
@@ -134,9 +139,24 @@ impl Execution<'_> {
             Err(error) => {
                 self.executor.draft.content.byte_count += REFUSAL_BYTES;
                 let signing = (key, operation.valid_until_ms);
-                Err(self.executor.refusals.record_refusal(client, signing, error, time_ms))
+                let is_funded = self.is_sender_funded(&verified);
+                Err(self
+                    .executor
+                    .refusals
+                    .record_refusal(client, is_funded, signing, error, time_ms))
             }
         }
+    }
+
+    /// Returns whether the sender holds the first token that it pays, or is the authority that issues.
+    fn is_sender_funded(&mut self, verified: &VerifiedOperation) -> bool {
+        let sender = verified.hashes.sender;
+        let token = match &verified.signed.operation.action {
+            Action::Withdraw { outputs } => outputs.first().map(|output| output.token),
+            Action::Transfer { token, .. } => Some(*token),
+            Action::Issue { .. } => return sender == self.executor.token_authority,
+        };
+        token.is_some_and(|token| self.open_ledger().state.get_balance(sender, token).0 > 0)
     }
 
     /// Every check here depends on state that can change.

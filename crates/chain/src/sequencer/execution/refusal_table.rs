@@ -17,6 +17,8 @@ const MAX_SHORT_LIFETIME_MS: u64 = 3_600_000;
 /// A record takes about 150 bytes of the sequencer's memory.
 const MAX_SHORT_LIVED_RECORDS: usize = 500_000;
 const MAX_LONG_LIVED_RECORDS: usize = 100_000;
+/// Each pool has this many more for funded senders, which keys without funds cannot take.
+const RESERVED_RECORDS: usize = 50_000;
 /// A client may hold one record of a pool for this many that are free. So one client can take a
 /// fifth of a pool, and each further one less.
 const FREE_RECORDS_PER_HELD_RECORD: usize = 4;
@@ -116,6 +118,7 @@ impl RefusalTable {
     pub fn record_refusal(
         &mut self,
         client: ClientId,
+        is_sender_funded: bool,
         (key, valid_until_ms): (OperationKey, u64),
         error: ApiError,
         time_ms: u64,
@@ -125,6 +128,7 @@ impl RefusalTable {
             Pool::ShortLived => (MAX_SHORT_LIVED_RECORDS, ""),
             Pool::LongLived => (MAX_LONG_LIVED_RECORDS, " that are valid for over an hour"),
         };
+        let capacity = capacity + if is_sender_funded { RESERVED_RECORDS } else { 0 };
         let held_count = self.client_counts.get(&(pool, Some(client))).copied().unwrap_or(0);
         let free_count = capacity.saturating_sub(self.pool_counts[pool as usize]);
         if held_count * FREE_RECORDS_PER_HELD_RECORD >= free_count {
@@ -190,8 +194,13 @@ mod tests {
         let is_recorded = |index: &u128| {
             let key = build_key(client, u128::from(valid_until_ms) << 64 | index);
             let error = ApiError::new(ErrorCode::InsufficientBalance, "");
-            let error =
-                table.record_refusal(ClientId(client.into()), (key, valid_until_ms), error, 0);
+            let error = table.record_refusal(
+                ClientId(client.into()),
+                false,
+                (key, valid_until_ms),
+                error,
+                0,
+            );
             assert_eq!(table.check_signing(&key, valid_until_ms).is_ok(), error.is_retriable());
             !error.is_retriable()
         };
@@ -216,6 +225,18 @@ mod tests {
         let table = &mut RefusalTable::new(stored.collect(), 0);
         assert_eq!(exhaust_budget(table, 1, u64::MAX), 0);
         assert_eq!(exhaust_budget(table, 1, 1_000), 100_000);
+    }
+
+    #[test]
+    fn unfunded_senders_leave_records_to_funded_ones() {
+        let table = &mut RefusalTable::default();
+        let client = (0..).find(|client| exhaust_budget(table, *client, u64::MAX) == 0).unwrap();
+        let (error, signing) =
+            (ApiError::new(ErrorCode::InsufficientBalance, ""), (build_key(client, 0), u64::MAX));
+        assert_eq!(
+            table.record_refusal(ClientId(client.into()), true, signing, error.clone(), 0),
+            error
+        );
     }
 
     #[test]
@@ -253,7 +274,7 @@ mod tests {
         for valid_until_ms in [100, 200] {
             assert_eq!(table.check_signing(&key, valid_until_ms), Ok(()));
             let error = ApiError::new(ErrorCode::InsufficientBalance, "");
-            table.record_refusal(ClientId(1), (key, valid_until_ms), error, 0);
+            table.record_refusal(ClientId(1), false, (key, valid_until_ms), error, 0);
         }
         assert_eq!(table.take_changes(150).expired, []);
         assert!(table.check_signing(&key, 200).is_err());

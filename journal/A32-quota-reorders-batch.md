@@ -1,0 +1,9 @@
+# A32: an operation overtakes one that waits for quota
+
+**Found by** an independent tester, a model, with `history/quota_reorders_batch.py`.
+
+A transfer spent the balance of an earlier withdrawal of its batch that got `QUOTA_EXCEEDED`, whose retry was then refused for good. The executor went on after a retriable error.
+A call now marks the wallets of such an operation, and later operations on them get the same code. That also covers an unknown expiry and a failed look-up of an id.
+An overdraft that the chain cannot record marks nothing, because in order it would not have executed.
+
+**Test.** `submissions::only_other_wallets_overtake_a_withdrawal_that_waits_for_quota`.

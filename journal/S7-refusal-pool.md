@@ -1,0 +1,10 @@
+# S7: unfunded clients fill a pool of refusals
+
+**Found by** an independent tester, a model, with `stress/refusal_pool_exhaustion.py`.
+
+Each address got a share of what was free, so about 50 filled a pool. Each pool now has 50,000 further records for senders that hold the token that they pay.
+
+**Partly open.** A flood from a funded wallet takes those too, which `--funded` shows. A limit for each wallet would not stop it, because one base unit can fund any number in turn.
+A record must last as long as its signature, so a whole fix needs a limit on `valid_until_ms`, which would break released clients.
+
+**Cost.** Up to 15 MB more in a sequencer, by calculation. **Test.** `unfunded_senders_leave_records_to_funded_ones`.
