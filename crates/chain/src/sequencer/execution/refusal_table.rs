@@ -128,9 +128,13 @@ impl RefusalTable {
             Pool::ShortLived => (MAX_SHORT_LIVED_RECORDS, ""),
             Pool::LongLived => (MAX_LONG_LIVED_RECORDS, " that are valid for over an hour"),
         };
-        let capacity = capacity + if is_sender_funded { RESERVED_RECORDS } else { 0 };
         let held_count = self.client_counts.get(&(pool, Some(client))).copied().unwrap_or(0);
-        let free_count = capacity.saturating_sub(self.pool_counts[pool as usize]);
+        let used_count = self.pool_counts[pool as usize];
+        let mut free_count = capacity.saturating_sub(used_count);
+        if is_sender_funded {
+            let used_reserve = used_count.saturating_sub(capacity);
+            free_count = free_count.max(RESERVED_RECORDS.saturating_sub(used_reserve));
+        }
         if held_count * FREE_RECORDS_PER_HELD_RECORD >= free_count {
             let message = format!(
                 "the chain cannot record more refusals of this client's operations{advice}, so \
