@@ -332,7 +332,7 @@ async fn waiting_statuses_count_their_answered_outputs_too() {
     server.lock_state().stalled_chains.insert(ChainId(1));
     let request = json!({"source": 0, "sender": sender.to_string(), "transferId": id.to_string()});
     let mut calls = FuturesUnordered::from_iter(
-        (0..4).map(|_| post_json(&server, "GetTransferStatus", &request)),
+        (0..6).map(|_| post_json(&server, "GetTransferStatus", &request)),
     );
     let (_, body) = calls.next().await.unwrap();
     assert_eq!(body["details"][0]["debug"]["code"], "OVERLOADED", "{body}");
