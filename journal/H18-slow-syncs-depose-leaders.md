@@ -1,0 +1,11 @@
+# Equally slow disks deposed leaders
+
+**Found by** an independent tester, a model, with `storage/slow_syncs_depose_leader.py`: 63 to 73 leaders were replaced as silent in 8 stalls of all three disks.
+
+**Cause.** The kernel started an io_uring write on Raft's thread, and waited there for ext4's journal. The thread answered no ping meanwhile.
+
+**Fix.** `IOSQE_ASYNC` leaves the write to a kernel worker. The ring registers the file first, because that worker resolves a plain descriptor only when it runs.
+
+**Cost,** not measured: a system call and a worker's wake-up for each small batch.
+
+**Test.** Only that script, which needs a real journal and is not in CI. It then counted 0, in one run.
