@@ -120,6 +120,10 @@ impl Parity {
             let (stripe, offset) = (&self.stripes[index % self.stripes.len()], index * BLOCK_BYTES);
             let block = &stripe[..BLOCK_BYTES.min(self.length - offset)];
             if xxh3_64(block) == self.block_checksums[index] {
+                // The kernel would read the rest of a partly written page, which may be a bad sector.
+                if block.len() < BLOCK_BYTES {
+                    file.set_length(offset as u64)?;
+                }
                 file.write_at(offset as u64, block)?;
                 file.sync()?;
                 has_restored = true;
@@ -181,21 +185,24 @@ pub enum ParityRepair {
 
 impl StoreSnapshot {
     /// Restores damaged blocks of the current generation, also if this is its substitute. It reads all
-    /// immutable files, and blocks.
+    /// immutable files, and blocks. The failure of one file is returned only if no other was restored.
     pub fn restore_from_parity(&self) -> Result<ParityRepair> {
         let (parent, mut repair) = (&self.generation.parent, ParityRepair::Unchanged);
         let Some((directory, is_open)) = parent.locate_current_generation() else {
             return Ok(repair);
         };
-        let file_system = &**parent.get_file_system();
+        let (file_system, mut outcome) = (&**parent.get_file_system(), Ok(false));
         for name in list_names(file_system, &directory).with_path("list", &directory)? {
             let path = directory.join(name);
             let Some(parity) = Parity::load(file_system, &path) else { continue };
             match parity.restore_blocks(file_system, &directory) {
                 Ok(true) => repair = ParityRepair::Restored,
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => _ = result.with_path("restore blocks from", &path)?,
+                result => outcome = outcome.and(result.with_path("restore blocks from", &path)),
             }
+        }
+        if matches!(repair, ParityRepair::Unchanged) {
+            outcome?;
         }
         if !is_open && matches!(repair, ParityRepair::Restored) {
             let store = Store::from_generation(parent.open_current_generation(|| Ok(true))?);

@@ -203,3 +203,20 @@ fn a_start_removes_the_parity_of_deleted_tables() {
     drop(open_native_store(root.path()));
     assert_eq!(count_parity_files(), 0);
 }
+
+#[test]
+fn a_table_that_cannot_be_opened_does_not_keep_parity_from_restoring_another() {
+    for index in [0, 1] {
+        let root = tempfile::tempdir().unwrap();
+        let snapshot = build_store(root.path()).get_flushed_snapshot();
+        ParityWriter::default().update_files(&snapshot).unwrap();
+        let mut paths = list_table_files(root.path());
+        paths.sort();
+        fs::remove_file(&paths[1 - index]).unwrap();
+        fs::create_dir(&paths[1 - index]).unwrap();
+        let original = fs::read(&paths[index]).unwrap();
+        fs::write(&paths[index], vec![0; original.len()]).unwrap();
+        snapshot.restore_from_parity().unwrap();
+        assert!(fs::read(&paths[index]).unwrap() == original);
+    }
+}
