@@ -16,7 +16,12 @@ pub struct CallerCheck {
 impl CallerCheck {
     pub fn new(context: &NodeContext) -> Self {
         let [chains, checkers, gateways] = [(); 3].map(|()| PoolProbe::new(&context.endpoint));
-        Self { chains, checkers, gateways, registry: context.registry.clone() }
+        Self {
+            chains,
+            checkers,
+            gateways: gateways.with_callback(),
+            registry: context.registry.clone(),
+        }
     }
 }
 

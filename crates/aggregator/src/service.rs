@@ -10,7 +10,7 @@ use buttonwood_messages::aggregator::{
     Certifications, ForwardHeaders, NetworkStatus,
 };
 use buttonwood_metrics::LabeledCounter;
-use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_node::{Keyring, NodeContext, serve_forwarded_calls};
 use buttonwood_protocol::{
     ChainId, GroupId, HubMethod, NodeId, NodeRecord, REPLICA_COUNT, RegistryUpdate,
     RegistryVersion, encode,
@@ -120,14 +120,18 @@ impl Aggregator {
 
     pub fn start_serving(self: Arc<Self>, endpoint: &Endpoint) {
         let throttle = Arc::new(RequestThrottle::default());
-        let handle_request = move |peer: Arc<NodeRecord>, request| {
+        let handle_request = move |caller, request| {
             let (aggregator, throttle) = (self.clone(), throttle.clone());
             async move {
-                throttle.charge_request(peer.node, &request).await;
-                aggregator.handle_request(peer.node, request).await
+                throttle.charge_request(caller, &request).await;
+                aggregator.handle_request(caller, request).await
             }
         };
-        tokio::spawn(serve_rpc::<AggregatorService>(endpoint, handle_request));
+        serve_forwarded_calls(endpoint, handle_request.clone());
+        tokio::spawn(serve_rpc::<AggregatorService>(
+            endpoint,
+            move |peer: Arc<NodeRecord>, request| handle_request(peer.node, request),
+        ));
     }
 
     /// Returns each chain's latest refusal since its latest certified header, in this term.

@@ -19,18 +19,24 @@ pub struct SequencerCheck {
     handle: ChainHandle,
     gateways: PoolProbe,
     relayers: PoolProbe,
+    relayer_majority: PoolProbe,
     checkers: PoolProbe,
     /// As of the last call of `has_symptom`.
     certified_height: Mutex<Option<Height>>,
     probed_at: Mutex<Instant>,
 }
 
+fn is_relayer(node: &NodeId) -> bool {
+    matches!(node, NodeId::Relayer(_))
+}
+
 impl SequencerCheck {
     pub fn new(handle: ChainHandle) -> Self {
         let endpoint = &handle.chain.context.endpoint;
         Self {
-            gateways: PoolProbe::new(endpoint),
+            gateways: PoolProbe::new(endpoint).with_callback(),
             relayers: PoolProbe::new(endpoint),
+            relayer_majority: PoolProbe::new(endpoint),
             checkers: PoolProbe::new(endpoint),
             handle,
             certified_height: Mutex::default(),
@@ -52,13 +58,23 @@ impl SequencerCheck {
         self.checkers.reaches_checkers(&registry, MAX_LEADER_CHECK_TIME).await
     }
 
-    async fn probe_pools(&self) -> (bool, bool) {
+    /// A healthy sequencer needs no probe for this, because the relayers are connected to it.
+    async fn reaches_most_relayers(&self) -> bool {
+        let chain = &self.handle.chain;
+        let mut nodes = chain.context.endpoint.get_directory().list_nodes();
+        nodes.retain(is_relayer);
+        let count = nodes.len() / 2 + 1;
+        chain.publisher.count_connected_relayers() >= count
+            || self.relayer_majority.reaches_enough(nodes, count, MAX_LEADER_CHECK_TIME).await
+    }
+
+    async fn probe_pools(&self) -> (bool, bool, bool) {
         *self.probed_at.lock() = Instant::now();
         let is_gateway = |node: &NodeId| matches!(node, NodeId::Gateway(_));
-        let is_relayer = |node: &NodeId| matches!(node, NodeId::Relayer(_));
         tokio::join!(
             self.gateways.reaches_any(is_gateway, MAX_LEADER_CHECK_TIME),
-            self.relayers.reaches_any(is_relayer, MAX_LEADER_CHECK_TIME)
+            self.relayers.reaches_any(is_relayer, MAX_LEADER_CHECK_TIME),
+            self.reaches_most_relayers()
         )
     }
 }
@@ -75,13 +91,13 @@ impl LeaderCheck for SequencerCheck {
                 return true;
             }
             let is_probe_due = self.probed_at.lock().elapsed() >= PROBE_INTERVAL;
-            is_probe_due && Box::pin(self.probe_pools()).await != (true, true)
+            is_probe_due && Box::pin(self.probe_pools()).await != (true, true, true)
         })
     }
 
     fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>> {
         Box::pin(async {
-            let (has_aggregator, has_checkers, (has_gateway, has_relayer)) = tokio::join!(
+            let (has_aggregator, has_checkers, (has_gateway, has_relayer, has_most_relayers)) = tokio::join!(
                 self.reaches_aggregator_leader(),
                 self.reaches_enough_checkers(),
                 self.probe_pools()
@@ -91,6 +107,7 @@ impl LeaderCheck for SequencerCheck {
                 (LeaderNeed::Checkers, has_checkers),
                 (LeaderNeed::Gateways, has_gateway),
                 (LeaderNeed::Relayers, has_relayer),
+                (LeaderNeed::MostRelayers, has_most_relayers),
             ])
         })
     }

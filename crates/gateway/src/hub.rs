@@ -3,7 +3,7 @@
 //! The gateway authenticates the chain. The checker and the aggregator verify its signature again,
 //! and put the call in that chain's own queues, as they do for a replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ use crate::hub_admission::{HubAdmission, HubPermit};
 
 /// The transport notices a dead checker sooner.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A checker without a connection after this long is asked last, so a silent one delays no call further.
+const CHECKER_CONNECT_TIMEOUT: Duration = Duration::from_millis(120);
 
 #[derive(Default)]
 pub(crate) struct Hub {
@@ -227,9 +230,18 @@ impl Gateway {
         let request = Arc::new((call.authorization, request));
         let mut attestations = Vec::new();
         let mut failure = ApiError::new(ErrorCode::Unavailable, "too few checkers are active");
-        for id in ids {
+        // Each with whether it has been postponed.
+        let mut queue = VecDeque::from_iter(ids.into_iter().map(|id| (id, false)));
+        let connect_timeout = call.context.get_host().stretch_interval(CHECKER_CONNECT_TIMEOUT);
+        while let Some((id, is_postponed)) = queue.pop_front() {
             let connect = || RpcClient::new(&call.context.endpoint, NodeId::Checker(id));
             let checker = self.hub.checkers.lock().entry(id).or_insert_with(connect).clone();
+            if !is_postponed
+                && tokio::time::timeout(connect_timeout, checker.connect()).await.is_err()
+            {
+                queue.push_back((id, true));
+                continue;
+            }
             let request = request.clone();
             let check = async move { checker.call(&request, CHECK_TIMEOUT).await };
             match call.forward_request(check).await {

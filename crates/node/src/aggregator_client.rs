@@ -1,5 +1,6 @@
 //! Typed calls to the aggregator's leader.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::Call;
@@ -8,9 +9,16 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_protocol::GroupId;
 use buttonwood_transport::{Endpoint, GroupClient, TransportError};
+use tokio::time::sleep;
+
+use crate::aggregator_forwarding::{ForwardingClient, Response};
 
 /// Covers the election of a new leader.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A call that has found no leader for this long, which exceeds most elections, also goes through a follower.
+const FORWARDING_DELAY: Duration = Duration::from_millis(1_500);
+/// Replaces that delay while followers are forwarding this node's calls.
+const REPEATED_FORWARDING_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AggregatorCallError {
@@ -23,11 +31,14 @@ pub enum AggregatorCallError {
 }
 
 #[derive(Clone)]
-pub struct AggregatorClient(GroupClient<AggregatorService>);
+pub struct AggregatorClient(GroupClient<AggregatorService>, Arc<ForwardingClient>);
 
 impl AggregatorClient {
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self(GroupClient::new(endpoint, GroupId::Aggregator))
+        Self(
+            GroupClient::new(endpoint, GroupId::Aggregator),
+            Arc::new(ForwardingClient::new(endpoint)),
+        )
     }
 
     /// Returns why the last call to each replica failed.
@@ -39,7 +50,24 @@ impl AggregatorClient {
         &self,
         call: C,
     ) -> Result<C::Output, AggregatorCallError> {
-        let reply = self.0.call(&call.into(), CALL_TIMEOUT).await??;
+        let request = call.into();
+        let reply = tokio::select! {
+            biased;
+            response = self.0.call(&request, CALL_TIMEOUT) => response??,
+            response = self.call_through_follower(&request) => response?,
+        };
         C::extract_output(reply).ok_or(AggregatorCallError::MismatchedReply)
+    }
+
+    async fn call_through_follower(&self, request: &AggregatorRequest) -> Response {
+        loop {
+            sleep(if self.1.is_in_use() { REPEATED_FORWARDING_DELAY } else { FORWARDING_DELAY })
+                .await;
+            if self.0.find_leader_hint().is_none()
+                && let Some(response) = Box::pin(self.1.forward_call(request)).await
+            {
+                return response;
+            }
+        }
     }
 }

@@ -3,13 +3,17 @@
 //! A handshake carries a record, so a replacement connects once to each node that dials it. That is
 //! sooner than their next pull of the membership, and needs neither operator nor aggregator.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord};
 use buttonwood_runtime::Backoff;
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
-use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 /// The incarnation of a node that has never been replaced.
 pub const FIRST_INCARNATION: u64 = 1;
@@ -17,15 +21,18 @@ const MAX_CONCURRENT_ANNOUNCEMENTS: usize = 32;
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
+/// Within this time, one node's requests share a connection attempt.
+const MIN_CALLBACK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The handshake carries the record, so the messages are empty.
+/// The handshake carries the record. A request of `true` asks whether the server can connect to the client
+/// in turn, and any other is answered with `true`.
 pub(crate) struct AnnouncementService;
 
 impl Service for AnnouncementService {
     const ID: u8 = 23;
     const NAME: &str = "announcement";
-    type Request = ();
-    type Response = ();
+    type Request = bool;
+    type Response = bool;
     const MAX_REQUEST_BYTES: usize = 64;
     const MAX_RESPONSE_BYTES: usize = 64;
     /// An announcement and a `PoolProbe`.
@@ -53,10 +60,31 @@ impl Service for AnnouncementService {
 
 /// Accepts the announcements of other nodes, and makes this node's if it is a replacement.
 pub fn start_announcements(endpoint: &Endpoint) {
-    tokio::spawn(serve_rpc::<AnnouncementService>(endpoint, |_, ()| async {}));
+    // The keys come from operator-signed records, which bounds them.
+    let (server, callbacks) = (endpoint.clone(), Mutex::new(BTreeMap::new()));
+    let handle_request = move |peer: Arc<NodeRecord>, needs_callback: bool| {
+        let callback = needs_callback.then(|| {
+            let start_callback =
+                || (Instant::now(), connect_back(server.clone(), peer.node).boxed().shared());
+            let mut callbacks = callbacks.lock();
+            let latest = callbacks.entry(peer.node).or_insert_with(start_callback);
+            if latest.0.elapsed() >= MIN_CALLBACK_INTERVAL {
+                *latest = start_callback();
+            }
+            latest.1.clone()
+        });
+        OptionFuture::from(callback).map(|is_connected| is_connected.unwrap_or(true))
+    };
+    tokio::spawn(serve_rpc::<AnnouncementService>(endpoint, handle_request));
     if endpoint.get_record().record.incarnation > FIRST_INCARNATION {
         tokio::spawn(announce_record(endpoint.clone()));
     }
+}
+
+/// Needs no handshake, so that an overloaded node passes too.
+async fn connect_back(endpoint: Endpoint, node: NodeId) -> bool {
+    let Some(address) = endpoint.get_directory().get_address(node) else { return false };
+    matches!(timeout(ANNOUNCEMENT_TIMEOUT, endpoint.get_host().connect(&address)).await, Ok(Ok(_)))
 }
 
 /// Retries until every node that dials this one has answered.
@@ -67,7 +95,7 @@ async fn announce_record(endpoint: Endpoint) {
     while !nodes.is_empty() {
         let calls = stream::iter(nodes).map(|node| {
             let client = RpcClient::<AnnouncementService>::new(&endpoint, node);
-            async move { client.call(&(), ANNOUNCEMENT_TIMEOUT).await.err().map(|_| node) }
+            async move { client.call(&false, ANNOUNCEMENT_TIMEOUT).await.err().map(|_| node) }
         });
         let failures: Vec<_> = calls.buffer_unordered(MAX_CONCURRENT_ANNOUNCEMENTS).collect().await;
         nodes = failures.into_iter().flatten().collect();

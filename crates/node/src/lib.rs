@@ -1,6 +1,7 @@
 //! What every role starts from: its endpoint, the genesis, the registry and a way to the aggregator.
 
 mod aggregator_client;
+mod aggregator_forwarding;
 mod announcement;
 mod keyring;
 mod membership;
@@ -11,6 +12,7 @@ mod registry_cache;
 use std::sync::Arc;
 
 pub use aggregator_client::{AggregatorCallError, AggregatorClient};
+pub use aggregator_forwarding::serve_forwarded_calls;
 pub use announcement::{FIRST_INCARNATION, start_announcements};
 use buttonwood_protocol::{Genesis, Registry, RegistryError};
 use buttonwood_runtime::Host;

@@ -26,6 +26,7 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 pub struct PoolProbe {
     endpoint: Endpoint,
+    needs_callback: bool,
     state: Mutex<State>,
     /// When each member last answered.
     answer_times: watch::Sender<BTreeMap<NodeId, Instant>>,
@@ -49,7 +50,12 @@ struct Member {
 impl PoolProbe {
     pub fn new(endpoint: &Endpoint) -> Self {
         let (state, answer_times) = Default::default();
-        Self { endpoint: endpoint.clone(), state, answer_times }
+        Self { endpoint: endpoint.clone(), needs_callback: false, state, answer_times }
+    }
+
+    /// Counts only the members that can open a new connection to this node.
+    pub fn with_callback(self) -> Self {
+        Self { needs_callback: true, ..self }
     }
 
     /// [`Self::reaches_enough`] for one of the directory's nodes for which `is_member` holds.
@@ -131,8 +137,11 @@ impl PoolProbe {
             member.calls.try_join_next();
             if member.calls.is_empty() {
                 let (client, answer_times) = (member.client.clone(), self.answer_times.clone());
+                let needs_callback = self.needs_callback;
                 member.calls.spawn(async move {
-                    if client.call(&(), AnnouncementService::PING_TIMEOUT).await.is_ok() {
+                    if client.call(&needs_callback, AnnouncementService::PING_TIMEOUT).await
+                        == Ok(true)
+                    {
                         answer_times.send_modify(|times| _ = times.insert(node, Instant::now()));
                     }
                 });
@@ -175,11 +184,14 @@ mod tests {
                 (Arc::new(Semaphore::new(0)), Arc::new(Mutex::new(vec![])));
             for endpoint in &endpoints[1..] {
                 let (answers, connections) = (answers.clone(), connections.clone());
-                tokio::spawn(serve_rpc::<AnnouncementService>(endpoint, move |peer, ()| {
+                tokio::spawn(serve_rpc::<AnnouncementService>(endpoint, move |peer, _| {
                     connections.lock().retain(|known| !Arc::ptr_eq(known, &peer));
                     connections.lock().push(peer);
                     let permit = answers.clone().acquire_owned();
-                    async { permit.await.unwrap().forget() }
+                    async {
+                        permit.await.unwrap().forget();
+                        true
+                    }
                 }));
             }
             let probe = PoolProbe::new(&endpoints[0]);

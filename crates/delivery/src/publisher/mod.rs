@@ -93,6 +93,11 @@ impl Publisher {
         })
     }
 
+    /// Returns 0 unless this replica is the sequencer.
+    pub fn count_connected_relayers(&self) -> usize {
+        self.state.lock().upgrade().map_or(0, |state| state.read(PublisherState::count_connections))
+    }
+
     /// Runs while the replica is the sequencer, and returns if `epochs` is closed. Dropping the
     /// future closes the relayers' connections.
     ///

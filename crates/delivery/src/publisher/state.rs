@@ -63,6 +63,10 @@ impl PublisherState {
         self.connections.insert(relayer, Connection::default());
     }
 
+    pub fn count_connections(&self) -> usize {
+        self.connections.len()
+    }
+
     pub fn remove_connection(&mut self, relayer: NodeId) {
         self.connections.remove(&relayer);
     }

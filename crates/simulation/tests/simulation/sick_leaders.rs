@@ -98,9 +98,7 @@ fn cut_leader_off(group: GroupId, is_cut: fn(&NodeId) -> bool) {
     nodes.extend([0, 1].map(NodeId::Gateway));
     nodes.retain(is_cut);
     assert!(!nodes.is_empty());
-    let (inside, outside) = (cluster.list_machines(&[leader]), cluster.list_machines(&nodes));
-    cluster.simulation.block_links(&inside, &outside);
-    cluster.simulation.block_links(&outside, &inside);
+    cut_links(&mut cluster, &[leader], &nodes);
     assert_deadlines_met(&mut cluster, &format!("{leader} without {nodes:?}"));
     assert_ne!(cluster.wait_for_leader(group), leader);
     cluster.run_as_operator("withdrawing", |client| async move {
@@ -140,6 +138,48 @@ fn an_aggregator_leader_that_alone_cannot_reach_the_chains_hands_over() {
 #[test]
 fn an_aggregator_leader_that_alone_cannot_reach_the_checkers_hands_over() {
     cut_leader_off(GroupId::Aggregator, |node| matches!(node, NodeId::Checker(_)));
+}
+
+fn cut_links(cluster: &mut Cluster, left: &[NodeId], right: &[NodeId]) {
+    let (left, right) = (cluster.list_machines(left), cluster.list_machines(right));
+    cluster.simulation.block_links(&left, &right);
+    cluster.simulation.block_links(&right, &left);
+}
+
+/// Requires that a new exit is credited within the deadline, while the fault lasts.
+fn assert_transfer_settles(cluster: &mut Cluster) {
+    let position = cluster.run_as_operator("withdrawing", |client| async move {
+        let withdrawal = sign_withdrawal(&client, 1, ClaimMode::Automatic);
+        client.submit_operations(vec![withdrawal]).await[0].get_exits()[0].position
+    });
+    cluster.simulation.run_for(DEADLINE_SECONDS * SECOND);
+    cluster.run_as_operator("reading the claim", move |client| async move {
+        let request = buttonwood_messages::chain::GetClaim { source: SOURCE, position };
+        assert!(client.retry_call(DESTINATION, request).await.unwrap().is_some());
+    });
+}
+
+#[test]
+fn a_chain_that_reaches_only_the_aggregators_followers_settles_and_moves_no_leader() {
+    let mut cluster = start_cluster();
+    let leader = cluster.wait_for_leader(GroupId::Aggregator);
+    cut_links(&mut cluster, &[leader], &list_replicas(GroupId::Chain(SOURCE)));
+    assert_deadlines_met(&mut cluster, "without the aggregator's leader");
+    assert_transfer_settles(&mut cluster);
+    assert_eq!(cluster.wait_for_leader(GroupId::Aggregator), leader);
+}
+
+#[test]
+fn sequencers_without_a_common_relayer_hand_over() {
+    let mut cluster = start_cluster();
+    let mut relayers = cluster.list_servers();
+    relayers.retain(|node| matches!(node, NodeId::Relayer(_)));
+    for (chain, relayers) in [(SOURCE, &relayers[..1]), (DESTINATION, &relayers[1..])] {
+        let leader = cluster.wait_for_leader(GroupId::Chain(chain));
+        cut_links(&mut cluster, &[leader], relayers);
+    }
+    assert_deadlines_met(&mut cluster, "without a common relayer");
+    assert_transfer_settles(&mut cluster);
 }
 
 #[test]

@@ -1,0 +1,110 @@
+//! Calls to the aggregator's leader through one of its followers.
+//!
+//! A node may be cut off from only the leader. Its complaint must not move the leadership, because a
+//! member can lie, so a follower forwards its calls instead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{AggregatorError, AggregatorRequest, AggregatorService};
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord, list_replicas};
+use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::aggregator_client::CALL_TIMEOUT;
+
+/// The attempt continues in the background.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub(crate) type Response = <AggregatorService as Service>::Response;
+
+/// From a caller to a follower, or with `IS_FROM_FOLLOWER` from that to the leader. Only the latter's
+/// claim about the caller is trusted.
+struct ForwardingService<const IS_FROM_FOLLOWER: bool>;
+
+impl<const IS_FROM_FOLLOWER: bool> Service for ForwardingService<IS_FROM_FOLLOWER> {
+    const ID: u8 = if IS_FROM_FOLLOWER { 44 } else { 43 };
+    const NAME: &str = "aggregator forwarding";
+    type Request = (NodeId, AggregatorRequest);
+    type Response = Response;
+    const MAX_REQUEST_BYTES: usize = AggregatorService::MAX_REQUEST_BYTES + 64;
+    const MAX_RESPONSE_BYTES: usize = AggregatorService::MAX_RESPONSE_BYTES;
+    const MAX_IN_FLIGHT_BYTES: usize =
+        AggregatorService::MAX_IN_FLIGHT_BYTES * if IS_FROM_FOLLOWER { 16 } else { 1 };
+    const PING_TIMEOUT: Duration = AggregatorService::PING_TIMEOUT;
+
+    /// The operator's calls need its own connection, which a rotation of its key closes.
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        AggregatorService::is_allowed(client, server)
+            && client != NodeId::Operator
+            && (!IS_FROM_FOLLOWER || client.get_group() == Some(GroupId::Aggregator))
+    }
+}
+
+/// By replica index. None connects before its first call.
+fn build_clients<S: Service>(endpoint: &Endpoint) -> Vec<RpcClient<S>> {
+    list_replicas(GroupId::Aggregator).map(|node| RpcClient::new(endpoint, node)).collect()
+}
+
+pub(crate) struct ForwardingClient {
+    caller: NodeId,
+    replicas: Vec<RpcClient<ForwardingService<false>>>,
+    /// The replica that forwarded the last call, and when.
+    last_success: Mutex<Option<(usize, Instant)>>,
+}
+
+impl ForwardingClient {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        let (caller, replicas) = (endpoint.get_node_id(), build_clients(endpoint));
+        Self { caller, replicas, last_success: Mutex::default() }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.last_success.lock().is_some_and(|(_, time)| time.elapsed() < CALL_TIMEOUT)
+    }
+
+    /// Tries each replica once. Returns `None` unless the leader has answered.
+    pub async fn forward_call(&self, request: &AggregatorRequest) -> Option<Response> {
+        if self.caller == NodeId::Operator {
+            return None;
+        }
+        let request = (self.caller, request.clone());
+        let first_index = self.last_success.lock().map_or(0, |(index, _)| index);
+        let replicas = self.replicas.iter().enumerate().cycle().skip(first_index);
+        for (index, replica) in replicas.take(self.replicas.len()) {
+            if let Ok(Ok(())) = timeout(CONNECT_TIMEOUT, replica.connect()).await
+                && let Ok(response) = replica.call(&request, CALL_TIMEOUT).await
+                && !matches!(response, Err(AggregatorError::NotLeader { .. }))
+            {
+                *self.last_success.lock() = Some((index, Instant::now()));
+                return Some(response);
+            }
+        }
+        None
+    }
+}
+
+/// Serves both steps on the current runtime. `handle_request` is that of a caller's own connection.
+pub fn serve_forwarded_calls<F: Future<Output = Response> + Send + 'static>(
+    endpoint: &Endpoint,
+    handle_request: impl Fn(NodeId, AggregatorRequest) -> F + Clone + Send + Sync + 'static,
+) {
+    let (peers, handle_own_request) =
+        (Arc::new(build_clients::<ForwardingService<true>>(endpoint)), handle_request.clone());
+    let forward_request = move |peer: Arc<NodeRecord>, (_, request): (_, AggregatorRequest)| {
+        let (peers, own_response) = (peers.clone(), handle_own_request(peer.node, request.clone()));
+        async move {
+            let response = own_response.await;
+            let Err(AggregatorError::NotLeader { leader: Some(index) }) = response else {
+                return response;
+            };
+            let request = (peer.node, request);
+            peers[usize::from(index)].call(&request, CALL_TIMEOUT).await.unwrap_or(response)
+        }
+    };
+    tokio::spawn(serve_rpc::<ForwardingService<false>>(endpoint, forward_request));
+    tokio::spawn(serve_rpc::<ForwardingService<true>>(endpoint, move |_, (caller, request)| {
+        handle_request(caller, request)
+    }));
+}
