@@ -214,6 +214,10 @@ async fn check_fresh_exit_overtakes_a_backlog(chains: &ThreeChains, recipient: A
     let (fresh_height, backlog_height) =
         (get_credit_height(&fresh).await, get_credit_height(&last_of_backlog).await);
     assert!(fresh_height < backlog_height, "heights {fresh_height} and {backlog_height}");
+    // Once the backlog is 2.5 s old, its source's last exit may overtake it too.
+    for receipt in &backlog {
+        chains.client.wait_for_credit(receipt.get_exits().last().unwrap()).await.unwrap();
+    }
     let expected = backlog.len() * MAX_WITHDRAWAL_OUTPUTS + 2;
     assert_eq!(chains.get_balance(2, recipient, TOKEN).await, expected as u128);
 }

@@ -4,9 +4,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::AttestedHeader;
+use buttonwood_messages::aggregator::{AggregatorError, AttestedHeader};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, EpochInput, encode};
+use buttonwood_protocol::{Certificate, EpochHeader, EpochInput, encode};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -24,6 +25,9 @@ const MAX_CHECKS_IN_FLIGHT: usize = 8;
 const MAX_SUBMITTED_HEADERS: usize = 26;
 const _: () =
     assert!(MAX_CHECKS_IN_FLIGHT + 2 * MAX_SUBMITTED_HEADERS + 3 < MAX_UNSTORED_EPOCHS as usize);
+
+/// With its witness, which a new leader of the aggregator needs checked again.
+type AttestedEpoch = (AttestedHeader, Bytes);
 
 impl Chain {
     /// Every epoch is valid, so a refusal is an error.
@@ -73,14 +77,11 @@ impl Chain {
     async fn attest_epochs(
         &self,
         mut sealed: mpsc::Receiver<SealedWitness>,
-        output: mpsc::Sender<AttestedHeader>,
+        output: mpsc::Sender<AttestedEpoch>,
     ) -> Result<Infallible, RogueError> {
         let attest_epoch = |(header, witness): SealedWitness| async move {
-            let (witness, height) = (run_blocking(move || encode(&witness)).await, header.height);
-            let result = self.hub.attest_witness(witness.into(), height.0 as usize).await;
-            result.map(|attestations| self.hub.sign_header(header, attestations)).map_err(|error| {
-                RogueError::Violation(format!("a checker refused valid epoch {height}: {error}"))
-            })
+            let witness = run_blocking(move || encode(&witness)).await;
+            self.attest_epoch(header, witness.into()).await
         };
         let epochs = stream::poll_fn(|context| sealed.poll_recv(context));
         let mut results = epochs.map(attest_epoch).buffered(MAX_CHECKS_IN_FLIGHT);
@@ -90,22 +91,43 @@ impl Chain {
         }
     }
 
+    async fn attest_epoch(
+        &self,
+        header: EpochHeader,
+        witness: Bytes,
+    ) -> Result<AttestedEpoch, RogueError> {
+        let height = header.height;
+        let result = self.hub.attest_witness(witness.clone(), height.0 as usize).await;
+        let attestations = result.map_err(|error| {
+            RogueError::Violation(format!("a checker refused valid epoch {height}: {error}"))
+        })?;
+        Ok((self.hub.sign_header(header, attestations), witness))
+    }
+
     async fn certify_epochs(
         &self,
-        mut attested: mpsc::Receiver<AttestedHeader>,
+        mut attested: mpsc::Receiver<AttestedEpoch>,
     ) -> Result<Infallible, RogueError> {
-        let mut pending = Vec::new();
+        let mut pending = Vec::<AttestedEpoch>::new();
         loop {
             if pending.is_empty() {
                 pending.extend(attested.recv().await);
             }
             let free_count = MAX_SUBMITTED_HEADERS - pending.len();
             pending.extend(std::iter::from_fn(|| attested.try_recv().ok()).take(free_count));
-            let reply = self.hub.submit_headers(pending.clone()).await.map_err(|error| {
+            let headers = pending.iter().map(|(header, _)| header.clone()).collect();
+            let reply = self.hub.submit_headers(headers).await;
+            if matches!(reply, Err(AggregatorError::UnconfirmedClaims)) {
+                sleep(EPOCH_INTERVAL).await;
+                let (attested, witness) = pending[0].clone();
+                pending[0] = self.attest_epoch(attested.signed.header, witness).await?;
+                continue;
+            }
+            let reply = reply.map_err(|error| {
                 RogueError::Violation(format!("the aggregator refused a valid header: {error}"))
             })?;
             for inclusion in reply.inclusions {
-                let header = pending.remove(0).signed.header;
+                let header = pending.remove(0).0.signed.header;
                 self.record_certificate(Arc::new(Certificate { header, inclusion })).await;
             }
         }
