@@ -34,6 +34,4 @@ is 16 times `retained_log_bytes` behind, and it gets a snapshot.
 
 ## Limits
 
-- A ping from the leader stands for the connections that gateways, relayers and chains open to it. A firewall that refuses only new
-  inbound connections is not detected.
-- An aggregator leader that reaches some chain replica keeps leading, even if all three replicas of another chain cannot reach it.
+Two limits became [H2](H2-leaders-that-only-some-nodes-reach.md).

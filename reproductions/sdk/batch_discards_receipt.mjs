@@ -1,0 +1,32 @@
+// `submitBatch` replaces a receipt that it has verified with UNAVAILABLE.
+//
+// The aggregator's key rotates while the batch waits for the paused chain 1. The SDK then submits chain 0's
+// operation again for a retirement proof, and chain 0 is stopped by then. The control rotates no key.
+
+import { addCleanup, importSdk, isControl, runScript, sleep, startDevnet } from "./harness.mjs";
+
+await runScript(async () => {
+  const devnet = await startDevnet(2);
+  const { Client } = await importSdk();
+  const { urls, networkId } = devnet;
+  const client = await Client.connect({ urls, networkId, timeoutMs: 10_000 });
+  const alice = await devnet.loadWallet("alice");
+  const action = { kind: "transfer", recipient: alice.address, amount: 1n };
+  const operations = await Promise.all(
+    [0, 1].map((chain) => client.signAction(alice, chain, { ...action, token: `${chain}:0` })),
+  );
+  await devnet.runCommand("operator", "pause-chain", "1");
+  const batch = client.submitBatch(operations);
+  await sleep(1000);
+  if (!isControl) {
+    const key = await devnet.runCommand("add-key", "aggregator", "--key-file", "next.key");
+    await devnet.runCommand("operator", "rotate-key", "aggregator", "--public-key", key.public_key);
+  }
+  const signalChain = (signal) =>
+    [0, 1, 2].forEach((index) => devnet.signalNode(`chain-0-replica-${index}`, signal));
+  signalChain("SIGSTOP");
+  addCleanup(() => signalChain("SIGCONT"));
+  await devnet.runCommand("operator", "resume-chain", "1");
+  const outcomes = (await batch).map((result) => result.code ?? "receipt").join();
+  return { holds: outcomes === "receipt,receipt", expected: "two receipts", got: outcomes };
+});

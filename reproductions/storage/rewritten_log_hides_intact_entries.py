@@ -1,0 +1,68 @@
+"""REP-6: after a gap repair, one flipped bit in a different entry on each replica stops the group for good.
+
+The repair rewrites the whole log as one batch. Damage in that batch discards all its later entries, and its earlier
+entries truncate the intact copies in the old segment. With --control the second damage is in batches after the repair.
+"""
+
+import struct
+import zlib
+
+from harness import IS_CONTROL, Cluster, flip_bit, log, poll_until, run_test
+
+BLOCK_BYTES = 4096
+HEADER_BYTES = 8
+ENTRY_TAG = 1
+SETTINGS = "[settings.chain.replication]\nlazy_follower_interval_ms = 0\n"
+
+
+def locate_entries(node):
+    """Maps each log index to the path and offset of its newest valid record."""
+    locations = {}
+    for path in sorted(node.data_directory.glob("log/*.log")):
+        contents, offset, seed = path.read_bytes(), 0, zlib.crc32(struct.pack("<Q", int(path.stem)))
+        while offset + HEADER_BYTES < len(contents):
+            length, checksum = struct.unpack_from("<II", contents, offset)
+            payload = contents[offset + HEADER_BYTES : offset + HEADER_BYTES + length]
+            if not payload or zlib.crc32(payload, seed) != checksum:
+                offset += BLOCK_BYTES - offset % BLOCK_BYTES
+                continue
+            if payload[0] == ENTRY_TAG and payload[1]:
+                locations[struct.unpack_from("<Q", payload, 10)[0] + 1] = (path, offset)
+            offset += HEADER_BYTES + length
+    return locations
+
+
+def submit_withdrawals(cluster):
+    for _ in range(30):
+        cluster.submit_operation(cluster.sign_withdrawal(0))
+
+
+def restart_with_gaps(replicas, first_index=None):
+    """Corrupts every sixth entry from `first_index` on, one on each replica. By default these are recent entries."""
+    for node in replicas:
+        node.stop()
+    first_index = first_index or min(max(locate_entries(node)) for node in replicas) - 24
+    for number, node in enumerate(replicas):
+        path, offset = locate_entries(node)[first_index + 6 * number]
+        flip_bit(path, offset + HEADER_BYTES + 2)
+        log(f"{node.name}: flipped a bit of entry {first_index + 6 * number} in {path.name}")
+    for node in replicas:
+        node.start()
+    return first_index
+
+
+def test_rewritten_log():
+    with Cluster(2, SETTINGS) as cluster:
+        cluster.start()
+        replicas = cluster.list_replicas("chain-0")
+        submit_withdrawals(cluster)
+        first_index = restart_with_gaps(replicas)
+        cluster.wait_until_ready()
+        submit_withdrawals(cluster)
+        restart_with_gaps(replicas, None if IS_CONTROL else first_index + 3)
+        has_held = bool(poll_until(lambda: all(node.is_ready() for node in replicas), 45))
+        log(f"/readyz {[node.fetch_readiness() for node in replicas]}")
+        return has_held, f"expected three ready replicas; got the roles {[node.fetch_role() for node in replicas]}"
+
+
+run_test(test_rewritten_log)
