@@ -8,3 +8,5 @@
 Under a header that names neither side, such a column is still refused. It has both readings, and the other one pays rows twice.
 
 **Test.** `a_destination_column_is_compared_with_the_destination`.
+
+**Open regression.** A second tester, a model, showed that judging columns by their contents refuses files that 0.2.0 accepts (`cli/payout_refuses_ordinary_columns.py`).

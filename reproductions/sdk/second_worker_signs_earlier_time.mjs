@@ -12,7 +12,10 @@ await runScript(async () => {
   const { Client, Stage, Wallet, generateTransferId } = await importSdk();
   const devnet = await startDevnet(2);
   const { networkId, urls } = devnet;
-  const [alice, payer] = [await devnet.loadWallet("alice"), await Wallet.fromSecretKey("17".repeat(32))];
+  const [alice, payer] = [
+    await devnet.loadWallet("alice"),
+    await Wallet.fromSecretKey("17".repeat(32)),
+  ];
   const buildAction = (recipient) => ({ kind: "transfer", recipient, token: "0:0", amount: 1000n });
   const transferId = generateTransferId();
   const signPayment = (client) =>
@@ -36,19 +39,26 @@ await runScript(async () => {
   await sleep(5000);
   if (isControl) retryWorker = await connectRetryWorker();
   const retry = await signPayment(retryWorker);
-  console.log(`the retry's validUntilMs minus the first: ${retry.operation.validUntilMs - first.operation.validUntilMs}`);
+  console.log(
+    `the retry's validUntilMs minus the first: ${retry.operation.validUntilMs - first.operation.validUntilMs}`,
+  );
   const error = await retryWorker.submit(retry).then(
     () => undefined,
     (error) => error,
   );
   const outcome = error ? `${error.code} (retriable: ${error.retriable})` : "a receipt";
-  if (isFundedFirst) return { holds: !error, expected: "a receipt for the funded wallet", got: outcome };
+  if (isFundedFirst)
+    return { holds: !error, expected: "a receipt for the funded wallet", got: outcome };
 
   await fundPayer();
   devnet.signalNode("gateway-0", "SIGCONT");
   if (error?.code !== "INSUFFICIENT_BALANCE") throw new Error(`the retry got ${outcome}`);
   await sleep(3000);
-  const { stage } = await retryWorker.getTransferStatus({ source: 0, sender: payer.address, transferId });
+  const { stage } = await retryWorker.getTransferStatus({
+    source: 0,
+    sender: payer.address,
+    transferId,
+  });
   return {
     holds: stage < Stage.COMMITTED,
     expected: "no execution after the final error of the latest attempt",
