@@ -9,4 +9,14 @@ Under a header that names neither side, such a column is still refused. It has b
 
 **Test.** `a_destination_column_is_compared_with_the_destination`.
 
-**Open regression.** A second tester, a model, showed that judging columns by their contents refuses files that 0.2.0 accepts (`cli/payout_refuses_ordinary_columns.py`).
+## Ordinary cells
+
+A second tester, a model, showed that judging columns by their contents refused files that 0.2.0 accepts (`cli/payout_refuses_ordinary_columns.py`).
+Any three or four capitals counted as a currency, `9:30` as a token id, and `0.00` as a chain.
+
+Now only a listed token, a common currency code or an id that is no time counts. A column that has the symbol of `--token` in one row must have that token in every row, which covers
+other currencies. Under an unknown header, a number with two decimals is an amount, unless [L26](L26-payout-ignores-labelled-source.md)'s check applies.
+
+A whole number that is a registered chain is still refused under an unknown header. `Dependents` = 2 and `Ziel` = 2 are the same input, and the second would be paid on the wrong chain.
+
+**Tests.** `flags_codes_times_and_amounts_in_other_columns_are_accepted` and `a_column_that_has_the_default_token_holds_no_other_text`. Both failed without the fix.

@@ -1,7 +1,25 @@
-# L26: payout ignores labelled source
+# L26: a payout ignored a labelled source
 
-**Found by** an independent tester, a model. **Open.** Its expected failures: `cli/payout_ignores_labelled_source.py`.
+**Found by** an independent tester, a model (`cli/payout_ignores_labelled_source.py`). A file for two paying chains paid each row twice if a chain was written
+as `1 (retail)`, or stood under a header such as `Charge to`.
 
-A payout misses a source chain that is written as `1 (retail)`, or stands under a header such as `Charge to`. A file for two payers then pays each row twice.
+**Cause.** The check of [L21](L21-payout-ignores-columns.md) let a header select a weaker comparison: the word `to` made a column the destination's. And it read a label only under a header that names a chain.
 
-**Cause,** by reading. The check of [L21](L21-payout-ignores-columns.md) recognizes neither such a cell nor such a header.
+**Fix.** A second check depends on neither. A file can be paid twice only if it has rows for two payers, so a column is refused if the numbers in one cell include `--chain`, and another
+cell has other registered chains. Any text may surround a number. That refuses such a file for each of its chains. Only a header that consists wholly of listed words is exempt.
+`to` also names the destination only in such a header.
+
+| Option | Why not |
+|---|---|
+| Refuse every unknown column | Release 0.2.0 documents that they are copied, and its example has one |
+| Search all chains for another payer of the same rows | It would also cover payers that are named in words. But a new payout would need every chain to answer, which a closed one never does, and two wallets could no longer pay equal files. |
+| Remember the payer in the results file | Two payers use two machines or names |
+
+**Cost.** Some columns have both readings, and are refused: `Dependents` with 0 and 1, or `Rent 1` and `Rent 2` for a payout from chain 1. The error says to start the header with `note`.
+
+**Not covered.** A payer that is named only in words, since chains and wallets have no names. A payer under an exempt header, such as `Department`. One labelled chain under an
+unknown header: that file is paid once, by the payer that the command names.
+
+`variants` wrote 68 forms of a payout file, 59 of an allocation file and 61 of a file for two payers. None was misread, and the last were all refused.
+
+**Tests.** `a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label` and `a_file_for_one_other_paying_chain_is_refused`. Both failed without the fix.

@@ -130,7 +130,7 @@ impl<'a> EntryParser<'a> {
             self.tokens,
             source,
             chains.into_iter().collect(),
-            self.options.sender,
+            self.options,
         ));
         Self { payer_columns, ..self }
     }

@@ -3,6 +3,9 @@
 //! The contents decide: under any header, an address must be the sender, a registered chain the
 //! source, and a listed token the row's token. A known word in the header only selects another
 //! comparison or exempts the column, so a word that the lists lack causes a refusal, not a payment.
+//!
+//! A file is paid twice only if it has rows for two payers. [`names_two_sources`] finds those from
+//! the numbers alone, whatever text surrounds them and whichever comparison the header selects.
 
 use std::collections::BTreeSet;
 
@@ -12,8 +15,8 @@ use csv::StringRecord;
 
 use crate::entry::{get_cell, parse_chain_cell};
 use crate::sheet::{is_blank, iterate_addresses, normalize_name};
-use crate::token::TokenCellParser;
-use crate::{Entry, Sheet, refuse_value};
+use crate::token::{TokenCellParser, read_time};
+use crate::{Entry, EntryOptions, Sheet, refuse_value};
 
 const PAYER_WORDS: &[&str] = &[
     "debit", "from", "funding", "origin", "payer", "paying", "sender", "sending", "source", "src",
@@ -23,6 +26,20 @@ const PAYER_WORDS: &[&str] = &[
 const UNRELATED_WORDS: &[&str] = &["original", "resource"];
 const RECIPIENT_WORDS: &[&str] =
     &["beneficiary", "credit", "deposit", "dest", "dst", "payee", "receiv", "recipient", "target"];
+/// One of these, with no unknown word beside it, cannot name the payer. `Charge to` can.
+const DESTINATION_WORDS: &[&str] = &[
+    "beneficiary",
+    "destination",
+    "dest",
+    "dst",
+    "payee",
+    "receiver",
+    "receiving",
+    "recipient",
+    "target",
+    "to",
+];
+const WALLET_WORDS: &[&str] = &["account", "address", "wallet"];
 /// These name the recipient only together with one of [`CHAIN_WORDS`].
 const RECIPIENT_CHAIN_WORDS: &[&str] = &["address", "customer"];
 const CHAIN_WORDS: &[&str] = &["blockchain", "chain", "network"];
@@ -37,6 +54,10 @@ const FILLER_WORDS: &[&str] = &[
 const NOTE_WORD: &str = "note";
 /// Nor is a column with one of these names.
 const FREE_TEXT_NAMES: &[&str] = &["comment", "description", "error", "memo", "remark"];
+/// These are tokens even if the network does not list them.
+const CURRENCY_CODES: &str = "\
+    AUD BRL BTC CAD CHF CNY CZK DKK ETH EUR GBP HKD INR JPY KRW MXN NOK NZD PLN SEK SGD USD USDC \
+    USDT ZAR";
 /// A column whose name has only these words holds neither chains nor tokens.
 const METADATA_WORDS: &str = "\
     # amount at batch bonus category center centre client code cost count country created customer \
@@ -60,7 +81,7 @@ enum ChainCells {
     All,
     /// Those whose only number is a registered chain, such as `2 (main)`.
     LabelledNumbers,
-    /// The numbers of registered chains. Other text, such as a date or `INV-2`, is a note.
+    /// The numbers of registered chains. Other text, such as a date, `INV-2` or `2.00`, is a note.
     Numbers,
     None,
 }
@@ -70,6 +91,12 @@ struct ColumnChecks {
     role: ColumnRole,
     chain_cells: ChainCells,
     may_name_token: bool,
+    /// Its name allows it to hold the paying chain.
+    may_name_source: bool,
+    /// The result of [`names_two_sources`].
+    has_two_sources: bool,
+    /// One of its cells is the symbol of the default token, so the others are tokens too.
+    has_default_token: bool,
 }
 
 pub(crate) struct PayerColumns<'a> {
@@ -120,8 +147,15 @@ fn classify_column(name: &str, has_destination_column: bool) -> Option<ColumnChe
     let (has_payer_word, has_chain_word) = (has_word(PAYER_WORDS), has_word(CHAIN_WORDS));
     let names_only_chain = has_chain_word
         && remove_words(&name, &[PAYER_WORDS, CHAIN_WORDS, FILLER_WORDS].concat()).is_empty();
+    let is_qualifier = |word: &String| {
+        let lists = [CHAIN_WORDS, WALLET_WORDS, FILLER_WORDS, &[LEDGER_WORD]];
+        lists.concat().iter().any(|expected| matches_word(word, expected))
+    };
+    let subjects = Vec::from_iter(words.iter().filter(|word| !is_qualifier(word)));
+    let names_only =
+        |list: &[&str]| !subjects.is_empty() && subjects.iter().all(|it| list.contains(&&***it));
     let has_recipient_word = has_word(RECIPIENT_WORDS)
-        || [words.first(), words.last()].into_iter().flatten().any(|word| word == "to")
+        || names_only(DESTINATION_WORDS)
         || (has_chain_word && has_word(RECIPIENT_CHAIN_WORDS));
     let role = match (has_payer_word, has_recipient_word) {
         (true, false) => ColumnRole::Payer,
@@ -131,19 +165,26 @@ fn classify_column(name: &str, has_destination_column: bool) -> Option<ColumnChe
     };
     let is_metadata_word =
         |word: &String| METADATA_WORDS.split(' ').any(|expected| matches_word(word, expected));
-    let is_metadata = words
-        .last()
-        .is_some_and(|last| matches_word(last, "fee") || words.iter().all(is_metadata_word));
+    let is_metadata = words.last().is_some_and(|last| {
+        matches_word(last, "fee") || last == "date" || words.iter().all(is_metadata_word)
+    });
     let chain_cells = if is_metadata {
         ChainCells::None
     } else if name == "source" || (has_payer_word && names_only_chain) {
         ChainCells::All
-    } else if has_chain_word || name.contains(LEDGER_WORD) {
+    } else if has_chain_word || name.contains(LEDGER_WORD) || names_only(PAYER_WORDS) {
         ChainCells::LabelledNumbers
     } else {
         ChainCells::Numbers
     };
-    Some(ColumnChecks { role, chain_cells, may_name_token: !is_metadata })
+    Some(ColumnChecks {
+        role,
+        chain_cells,
+        may_name_token: !is_metadata,
+        may_name_source: !is_metadata && !names_only(DESTINATION_WORDS),
+        has_two_sources: false,
+        has_default_token: false,
+    })
 }
 
 fn read_chain(text: &str, chain_cells: ChainCells) -> Option<ChainId> {
@@ -158,11 +199,48 @@ fn read_chain(text: &str, chain_cells: ChainCells) -> Option<ChainId> {
     parse_chain_cell(number).ok()
 }
 
-/// Returns whether `text` has the form of a token id, or of a currency code such as `EUR`.
+/// Returns the chain of each number in `text`, or `None` for one such as `12.50` or `2027-01-31`.
+fn list_numbers(text: &str) -> Vec<Option<ChainId>> {
+    let is_punctuation = |character: char| ".,:/-".contains(character);
+    let parts = text.split(|it: char| !it.is_ascii_digit() && !is_punctuation(it));
+    let numbers = parts.map(|part| part.trim_matches(is_punctuation)).filter(|it| !it.is_empty());
+    numbers.map(|number| parse_chain_cell(number).ok()).collect()
+}
+
+/// Returns the numbers in `text` that are in `chains`.
+fn list_named_chains(text: &str, chains: &BTreeSet<ChainId>) -> Vec<ChainId> {
+    list_numbers(text).into_iter().flatten().filter(|chain| chains.contains(chain)).collect()
+}
+
+/// Returns whether one cell of `column` names `source`, and another one other chains. Such a file
+/// is then refused for each chain that it names, unless most cells with a number name no chain.
+fn names_two_sources(
+    sheet: &Sheet,
+    column: usize,
+    source: ChainId,
+    chains: &BTreeSet<ChainId>,
+) -> bool {
+    let (mut chain_lists, mut chain_cell_count, mut number_cell_count) = (BTreeSet::new(), 0, 0);
+    for row in sheet.iterate_rows() {
+        let text = get_cell(&row.cells, Some(column));
+        if iterate_addresses(text).next().is_none() && !list_numbers(text).is_empty() {
+            let named_chains = list_named_chains(text, chains);
+            number_cell_count += 1;
+            if !named_chains.is_empty() {
+                chain_cell_count += 1;
+                chain_lists.insert(named_chains);
+            }
+        }
+    }
+    chain_lists.len() > 1
+        && chain_lists.iter().any(|list| list.contains(&source))
+        && 2 * chain_cell_count >= number_cell_count
+}
+
+/// Returns whether `text` is a currency code, or a token id that is not also a time.
 fn has_token_form(text: &str) -> bool {
-    let is_code =
-        (3..=4).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_uppercase());
-    is_code || text.parse::<TokenId>().is_ok_and(|token| token.to_string() == text)
+    let is_id = text.parse::<TokenId>().is_ok_and(|token| token.to_string() == text);
+    CURRENCY_CODES.split(' ').any(|code| code == text) || (is_id && read_time(text).is_none())
 }
 
 impl<'a> PayerColumns<'a> {
@@ -171,11 +249,22 @@ impl<'a> PayerColumns<'a> {
         tokens: &'a TokenList,
         source: ChainId,
         chains: BTreeSet<ChainId>,
-        sender: Option<Address>,
+        EntryOptions { sender, default_token, .. }: EntryOptions,
     ) -> Self {
+        let default_listing = default_token.and_then(|token| tokens.get_listing(token));
         let unread = (0..sheet.header.len()).filter(|index| !sheet.columns.contains(*index));
         let columns = Vec::from_iter(unread.filter_map(|index| {
             let mut checks = classify_column(&sheet.header[index], sheet.columns.chain.is_some())?;
+            if is_row_counter(sheet, index) {
+                return None;
+            }
+            checks.has_two_sources =
+                checks.may_name_source && names_two_sources(sheet, index, source, &chains);
+            checks.has_default_token = default_listing.is_some_and(|listing| {
+                let mut rows = sheet.iterate_rows();
+                checks.may_name_token
+                    && rows.any(|row| get_cell(&row.cells, Some(index)) == listing.symbol)
+            });
             if (checks.role, checks.chain_cells) == (ColumnRole::Unknown, ChainCells::Numbers)
                 && holds_other_numbers(sheet, index, &chains)
             {
@@ -227,10 +316,18 @@ impl<'a> PayerColumns<'a> {
     fn compare_chain(
         &self,
         text: &str,
-        ColumnChecks { role, chain_cells, .. }: ColumnChecks,
+        ColumnChecks { role, chain_cells, has_two_sources, .. }: ColumnChecks,
         cells: &StringRecord,
         entry: Option<&Entry>,
     ) -> Option<String> {
+        let is_other_chain = |chain: &ChainId| *chain != self.source;
+        if has_two_sources && list_named_chains(text, &self.chains).iter().any(is_other_chain) {
+            return Some(format!("the paying chain {}, which that column also has", self.source));
+        }
+        let is_amount = text.ends_with(".00") || text.ends_with(",00");
+        if is_amount && (role, chain_cells) == (ColumnRole::Unknown, ChainCells::Numbers) {
+            return None;
+        }
         let chain = read_chain(text, chain_cells);
         if chain_cells != ChainCells::All && !self.chains.contains(&chain?) {
             return None;
@@ -255,22 +352,31 @@ impl<'a> PayerColumns<'a> {
         entry: &Entry,
     ) -> Option<String> {
         let token = self.token_cells.parse_cell(text).ok();
-        let is_token = token.is_some_and(|token| self.tokens.get_listing(token).is_some())
-            || (get_cell(cells, self.sheet.columns.token).is_empty() && has_token_form(text));
+        let is_listed = token.is_some_and(|token| self.tokens.get_listing(token).is_some());
+        let is_token = match get_cell(cells, self.sheet.columns.token) {
+            "" => is_listed || checks.has_default_token || has_token_form(text),
+            _ => is_listed && read_time(text).is_none(),
+        };
         (checks.may_name_token && is_token && token != Some(entry.token))
             .then(|| format!("the row's token {}", entry.token))
     }
 }
 
-/// Returns whether most numbers in `column` are not in `chains`, or it is an unnamed row counter.
+/// Returns whether most numbers in `column` are not in `chains`.
 fn holds_other_numbers(sheet: &Sheet, column: usize, chains: &BTreeSet<ChainId>) -> bool {
     let numbers = Vec::from_iter(
         sheet
             .iterate_rows()
             .filter_map(|row| read_chain(get_cell(&row.cells, Some(column)), ChainCells::Numbers)),
     );
-    let chain_count = numbers.iter().filter(|number| chains.contains(number)).count();
-    let counts_from = |start| numbers.iter().zip(start..).all(|(number, index)| number.0 == index);
-    2 * chain_count < numbers.len()
-        || (column == 0 && is_blank(&sheet.header[0]) && (counts_from(0) || counts_from(1)))
+    2 * numbers.iter().filter(|number| chains.contains(number)).count() < numbers.len()
+}
+
+/// Returns whether `column` is the unnamed first one, and counts the rows from 0 or 1.
+fn is_row_counter(sheet: &Sheet, column: usize) -> bool {
+    let counts_from = |start: usize| {
+        let mut rows = sheet.iterate_rows().zip(start..);
+        rows.all(|(row, number)| get_cell(&row.cells, Some(column)).parse() == Ok(number))
+    };
+    column == 0 && is_blank(&sheet.header[0]) && (counts_from(0) || counts_from(1))
 }

@@ -18,6 +18,15 @@ fn read_first_row(
     text: &str,
     decimal_separator: Option<DecimalSeparator>,
 ) -> Result<String, String> {
+    read_rows(text, decimal_separator, ChainId(0)).swap_remove(0)
+}
+
+/// Returns the result of [`read_first_row`] for each row of a payout from `source`.
+fn read_rows(
+    text: &str,
+    decimal_separator: Option<DecimalSeparator>,
+    source: ChainId,
+) -> Vec<Result<String, String>> {
     let mut tokens = TokenList::default();
     for (token, symbol) in [("0:0", "GOLD"), ("0:75", "TIN"), ("2:10", "ZINC"), ("26:10", "IRON")] {
         let listing =
@@ -28,12 +37,20 @@ fn read_first_row(
     let options =
         EntryOptions { default_chain, default_token, decimal_separator, sender: Some(SENDER) };
     let text = text.replace('@', &Address([1; 20]).to_string());
-    let sheet = Sheet::parse(text.as_bytes(), NAMES)?;
-    let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?
-        .with_source(ChainId(0), [0, 1, 2].map(ChainId));
-    let entry = parser.parse_row(&sheet.iterate_rows().next().unwrap());
-    let entry = entry.map_err(|errors| errors[0].message.clone())?;
-    Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
+    let results = Sheet::parse(text.as_bytes(), NAMES).and_then(|sheet| {
+        let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?
+            .with_source(source, [0, 1, 2].map(ChainId));
+        let results = sheet.iterate_rows().map(|row| {
+            let entry = parser.parse_row(&row).map_err(|errors| errors[0].message.clone())?;
+            Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
+        });
+        Ok(results.collect())
+    });
+    results.unwrap_or_else(|error| vec![Err(error)])
+}
+
+fn is_file_accepted(text: &str, source: u32) -> bool {
+    read_rows(text, None, ChainId(source)).iter().all(Result::is_ok)
 }
 
 #[track_caller]
@@ -310,4 +327,67 @@ fn ordinary_extra_columns_are_ignored() {
     ] {
         check_readings(&[(text, "1 0:0 10000")]);
     }
+}
+
+#[test]
+fn a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label() {
+    let names = [
+        "From",
+        "Paid from",
+        "Charge to",
+        "To charge",
+        "Bill to chain",
+        "Credit line",
+        "Deposit network",
+        "Receiving office",
+        "Network",
+        "Belastung",
+        "",
+    ];
+    let labels =
+        ["N", "N.00", "N (retail)", "retail (N)", "EU-N", "cN", "0xN", "B2B N", "N / 2027", "'N"];
+    for (name, label) in names.iter().flat_map(|name| labels.map(|label| (name, label))) {
+        for chains in [[0, 1], [2, 1]] {
+            let cells = chains.map(|chain| label.replace('N', &chain.to_string()));
+            // A local payment's destination equals its source.
+            let rows = [0, 1].map(|index| format!("{};{};@;1", chains[index], cells[index]));
+            let text = format!("destination;{name};to;amount\n{}", rows.join("\n"));
+            assert_eq!(chains.map(|source| is_file_accepted(&text, source)), [false; 2], "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_file_for_one_other_paying_chain_is_refused() {
+    let texts = [
+        "From;destination;to;amount\n1 (retail);1;@;1",
+        "Paid from;destination;to;amount\nretail (1);1;@;1",
+        "Charge to;destination;to;amount\n1;1;@;1",
+    ];
+    check_refusals(&texts, "is not the paying chain 0");
+}
+
+#[test]
+fn a_column_that_has_the_default_token_holds_no_other_text() {
+    assert!(!is_file_accepted("Moneda;to;amount\nGOLD;@;1\nPesos;@;1", 0));
+    assert!(is_file_accepted("Moneda;to;amount\nGOLD;@;1\n;@;1\n0:0;@;1", 0));
+}
+
+#[test]
+fn flags_codes_times_and_amounts_in_other_columns_are_accepted() {
+    let columns = [
+        ("Approved", ["TRUE", "YES"]),
+        ("Title", ["CEO", "LEE"]),
+        ("Start", ["9:30", "17:45"]),
+        ("Deductions", ["0.00", "12.50"]),
+        ("Pay date", ["1 Jan 2027", "2 Jan 2027"]),
+        ("Eintritt", ["01/02/2027", "2027-01-01"]),
+        ("Recipient network", ["1", "1"]),
+    ];
+    for (name, [first, second]) in columns {
+        let text = format!("{name};to;amount\n{first};@;1\n{second};@;1");
+        assert!(is_file_accepted(&text, 0) && is_file_accepted(&text, 1), "{text}");
+    }
+    assert!(is_file_accepted("Overtime;token;to;amount\n0:00;TIN;@;1", 0));
+    assert!(is_file_accepted("To chain;destination;to;amount\n0;0;@;1\n1;1;@;1", 0));
 }

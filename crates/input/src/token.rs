@@ -34,7 +34,7 @@ pub fn format_token(token: TokenId, registry: &Registry) -> String {
 }
 
 /// Reads `H:MM`, `H:MM:00` and their 12-hour forms as the token `H:MM`.
-fn read_time(text: &str) -> Option<TokenId> {
+pub(crate) fn read_time(text: &str) -> Option<TokenId> {
     let text = text.to_ascii_uppercase();
     let clock = text.strip_suffix("AM").or(text.strip_suffix("PM"));
     let ([hours, minutes] | [hours, minutes, "00"]) =
