@@ -37,8 +37,6 @@ that restarts after the decision waits at its gate for the very replacement that
 
 These come from reading. None was reproduced.
 
-- A withheld replacement's record is already in every bundle. A peer that restarts, or an aggregator replica that starts and passes it on,
-  still fences the old process, which cannot restart either. With another peer down, the group then stops until that one returns. The old data is kept.
 - A host can still misreport its own load. That moves its own sequencers, attracts others, or raises the average so that nothing moves.
   A member has no credential for reports, but its real load counts.
 - Sixteen replacements that cannot catch up block every other rebuild.

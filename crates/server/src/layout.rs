@@ -19,6 +19,8 @@ pub const INCOMING_DIRECTORY: &str = "incoming";
 pub const HOSTS_DIRECTORY: &str = "hosts";
 pub const GENESIS_FILE: &str = "network/genesis.bin";
 pub const NODE_RECORDS_FILE: &str = "network/node-records.bin";
+/// In a layout: the records of replacements that may not start yet. No node reads it.
+pub const WITHHELD_RECORDS_FILE: &str = "network/withheld-records.bin";
 pub const REGISTRY_FILE: &str = "network/registry.bin";
 pub const FORMER_ADDRESSES_FILE: &str = "network/former-addresses.bin";
 pub const PROMETHEUS_TARGETS_FILE: &str = "operator/prometheus-targets.json";

@@ -8,8 +8,8 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, NetworkId, NodeId, SecretKey, SignedNodeRecord};
 use buttonwood_runtime::Host;
-use buttonwood_server::DeploymentError;
-use buttonwood_server::files::{ENROLLMENT, SECRET_MODE, replace_file};
+use buttonwood_server::files::{ENROLLMENT, NODE_RECORDS, SECRET_MODE, replace_file};
+use buttonwood_server::{DeploymentError, layout};
 use buttonwood_transport::{Directory, Endpoint, Service};
 
 use crate::CpuSample;
@@ -71,6 +71,67 @@ pub struct BundleContents {
     pub incoming_replicas: BTreeMap<NodeId, Files>,
     /// The nodes that have left the host.
     pub removed_nodes: BTreeMap<NodeId, OldData>,
+}
+
+fn get_file_name(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(_, name)| name)
+}
+
+impl BundleContents {
+    fn decode_records_file(
+        &self,
+        path: &str,
+        network: NetworkId,
+    ) -> Result<Vec<SignedNodeRecord>, DeploymentError> {
+        let bytes = self.network_files.get(get_file_name(path)).map_or(&[][..], Vec::as_slice);
+        Ok(NODE_RECORDS.decode(Path::new(path), bytes, Some(network))?.1)
+    }
+
+    /// Returns the records with which the host's nodes start.
+    pub fn decode_records(
+        &self,
+        network: NetworkId,
+    ) -> Result<Vec<SignedNodeRecord>, DeploymentError> {
+        self.decode_records_file(layout::NODE_RECORDS_FILE, network)
+    }
+
+    pub(crate) fn decode_withheld_records(
+        &self,
+        network: NetworkId,
+    ) -> Result<Vec<SignedNodeRecord>, DeploymentError> {
+        match self.network_files.contains_key(get_file_name(layout::WITHHELD_RECORDS_FILE)) {
+            true => self.decode_records_file(layout::WITHHELD_RECORDS_FILE, network),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    /// Puts `earlier_records` in place of their nodes' records, which move to a file that no node reads.
+    pub fn withhold_records(
+        &mut self,
+        earlier_records: Vec<SignedNodeRecord>,
+        network: NetworkId,
+    ) -> Result<(), DeploymentError> {
+        let (mut records, mut withheld_records) = (self.decode_records(network)?, Vec::new());
+        for signed in &mut records {
+            let is_earlier = |earlier: &&SignedNodeRecord| {
+                earlier.record.node == signed.record.node
+                    && earlier.record.incarnation < signed.record.incarnation
+            };
+            if let Some(earlier) = earlier_records.iter().find(is_earlier) {
+                withheld_records.push(std::mem::replace(signed, earlier.clone()));
+            }
+        }
+        if !withheld_records.is_empty() {
+            let files = [
+                (layout::NODE_RECORDS_FILE, records),
+                (layout::WITHHELD_RECORDS_FILE, withheld_records),
+            ];
+            self.network_files.extend(files.map(|(path, records)| {
+                (get_file_name(path).to_owned(), NODE_RECORDS.encode(network, &records))
+            }));
+        }
+        Ok(())
+    }
 }
 
 /// By relative path.

@@ -14,11 +14,9 @@ fn decode_records(
     contents: &BundleContents,
     network: NetworkId,
 ) -> Result<BTreeMap<NodeId, NodeRecord>, DeploymentError> {
-    let path = Path::new(layout::NODE_RECORDS_FILE);
-    let bytes = path.file_name().and_then(|name| contents.network_files.get(name.to_str()?));
-    let (_, records): (_, Vec<SignedNodeRecord>) =
-        NODE_RECORDS.decode(path, bytes.map_or(&[], Vec::as_slice), Some(network))?;
-    Ok(records.into_iter().map(|signed| (signed.record.node, signed.record)).collect())
+    let records = contents.decode_records(network)?.into_iter();
+    let records = records.chain(contents.decode_withheld_records(network)?);
+    Ok(records.map(|signed| (signed.record.node, signed.record)).collect())
 }
 
 /// Refuses `contents` if a replica that they or `bundle` name has run on this host with a record that

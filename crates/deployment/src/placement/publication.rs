@@ -49,6 +49,8 @@ impl PlacementEditor {
         let (network_files, mut changes) = (self.read_network_files()?, Vec::new());
         let withheld_replicas = &self.placement.withheld_replicas;
         let unreleased_replicas = withheld_replicas - &self.released_replicas;
+        let (network, registry) =
+            (self.deployment.get_network_id(), self.deployment.read_registry()?);
         for (host, &supervisor) in &self.placement.supervisors {
             let mut contents = BundleContents {
                 network_files: network_files.clone(),
@@ -90,7 +92,19 @@ impl PlacementEditor {
                 }
             }
             let bundle = self.deployment.get_bundle_directory(host);
-            match read_published(&self.deployment, supervisor)? {
+            let published = read_published(&self.deployment, supervisor)?;
+            // A node that started with the record of a replacement would fence the old process.
+            if let Some((_, published)) = &published
+                && !unreleased_replicas.is_empty()
+            {
+                let mut earlier_records = published.decode_records(network)?;
+                earlier_records.retain(|signed| {
+                    unreleased_replicas.contains(&signed.record.node)
+                        && signed.is_signed_by_current_key(&registry)
+                });
+                contents.withhold_records(earlier_records, network)?;
+            }
+            match published {
                 Some((version, published)) if published == contents => {
                     Enrollment::write_version(&bundle, version)?;
                 }
@@ -110,8 +124,7 @@ impl PlacementEditor {
         let version = LayoutVersion { number: self.placement.version_tags.len() as u64, tag };
         changes.into_iter().try_for_each(|(path, bundle, contents)| {
             create_directory(get_parent(&path))?;
-            let bytes =
-                PUBLISHED_BUNDLE.encode(self.deployment.get_network_id(), &(version, contents));
+            let bytes = PUBLISHED_BUNDLE.encode(network, &(version, contents));
             replace_file(&path, &bytes, SECRET_MODE)?;
             Enrollment::write_version(&bundle, version)
         })

@@ -261,3 +261,29 @@ fn a_returned_replica_is_not_fenced_for_a_replacement_whose_host_is_dead() {
     isolate_node_until(&mut cluster, peer, |cluster| cluster.simulation.get_elapsed() >= end_time);
     assert!(cluster.find_leader(GroupId::Aggregator).is_some());
 }
+
+#[test]
+fn a_returned_replica_and_its_peer_restart_while_its_replacement_is_withheld() {
+    let (mut cluster, workload) = start_cluster(9);
+    workload.stop();
+    let replica = find_moved_replica(&cluster, GroupId::Aggregator);
+    let (machine, controller) = (cluster.get_machine(replica), cluster.start_controller());
+    cluster.isolate_hosts(&[SOURCE_HOST]);
+    cluster.wait_until("deciding", |_| controller.count_lines_with("rebuilding aggregator") > 0);
+    ["a2", "b2"].into_iter().for_each(|host| cluster.set_host_power(host, false));
+    cluster.isolate_hosts(&[]);
+    let (deployment, peers) = (cluster.open_deployment(), list_peers(replica));
+    for host in [SOURCE_HOST, deployment.get_host_name(peers[1]).unwrap()] {
+        cluster.run_for(20 * SECOND);
+        [false, true].into_iter().for_each(|has_power| cluster.set_host_power(host, has_power));
+    }
+    cluster.run_for(20 * SECOND);
+    assert_eq!(controller.count_lines_with(&format!("starting {replica}")), 0);
+    assert_eq!(cluster.simulation.get_status(machine), ProcessStatus::Running);
+
+    let end_time = cluster.simulation.get_elapsed() + 10 * SECOND;
+    isolate_node_until(&mut cluster, peers[0], |cluster| {
+        cluster.simulation.get_elapsed() >= end_time
+    });
+    assert!(cluster.find_leader(GroupId::Aggregator).is_some());
+}
