@@ -6,8 +6,6 @@
 
 **Cause.** The aggregator kept only the last loss, so the chain kept its uncertified epochs up to the second cut.
 
-**Open.** The fix and test below are only a [draft](unfinished/README.md).
-
 **Fix.** The aggregator stores the earlier losses too. A chain returns to the cut of the first loss that followed its next epoch, and replays under the version of the last.
 
 **Cost.** One table row, and 28 bytes for each earlier loss in a reply. Losses that 0.2.0 has overwritten stay unknown.

@@ -181,6 +181,10 @@ impl Aggregator {
                 let read = |view: &StateView| Ok(view.state.build_recovery_status());
                 self.read_state(caller, read, AggregatorReply::GetRecoveryStatus).await
             }
+            AggregatorRequest::GetLosses(_) => {
+                let read = |view: &StateView| Ok(view.state.list_losses());
+                self.read_state(caller, read, AggregatorReply::GetLosses).await
+            }
             AggregatorRequest::ReportCheckpoint(call) => {
                 self.report_checkpoint(caller, call.checkpoint).await
             }

@@ -9,8 +9,8 @@ use buttonwood_protocol::{
 use crate::call::define_calls;
 use crate::health::NetworkProblem;
 use crate::recovery::{
-    AcceptLoss, ConfirmCheckpoints, DeclareLoss, GetRecoveryStatus, Halt, PollCheckpoints,
-    RecoveryStatus, ReportCheckpoint,
+    AcceptLoss, AcceptedLoss, ConfirmCheckpoints, DeclareLoss, GetLosses, GetRecoveryStatus, Halt,
+    PollCheckpoints, RecoveryStatus, ReportCheckpoint,
 };
 
 pub struct AggregatorService;
@@ -33,6 +33,7 @@ define_calls! {
     GetRetirementRange -> RetirementRange,
     ConfirmCheckpoints -> (),
     PollCheckpoints -> Vec<(u64, Hash)>,
+    GetLosses -> Vec<AcceptedLoss>,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.

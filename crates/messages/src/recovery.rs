@@ -49,6 +49,10 @@ pub struct RecoveryStatus {
     pub certified_heights: Vec<Height>,
 }
 
+/// Asks for the accepted losses, oldest first, without those that release 0.2.0 has overwritten.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetLosses;
+
 /// Asks a sequencer for the registry version at which it compared the chain with the aggregator's
 /// view. It serves nothing of a history whose loss was accepted up to that version.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use buttonwood_merkle::log::{MerkleLog, compute_root};
 use buttonwood_messages::aggregator::{AggregatorError, TransferCounts};
+use buttonwood_messages::recovery::AcceptedLoss;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{
     ChainId, Checkpoint, EpochHeader, Genesis, Hash, Registry, RegistryChange, RegistryEntry,
@@ -43,6 +44,7 @@ pub struct AggregatorState {
     unarchived_checkpoints: VecDeque<Checkpoint>,
     key_logs: KeyLogs,
     recovery: RecoveryState,
+    earlier_losses: Vec<AcceptedLoss>,
     /// By chain id.
     chains: Vec<ChainEntry>,
     /// By chain id.
@@ -72,6 +74,7 @@ impl AggregatorState {
             unarchived_checkpoints: earlier.into_iter().chain(latest_checkpoint).collect(),
             key_logs: KeyLogs::load(store, &registry, latest_sequence),
             recovery: Key::Recovery.read_value(store).unwrap_or_default(),
+            earlier_losses: Key::EarlierLosses.read_value(store).unwrap_or_default(),
             registry: Arc::new(registry),
             network_leaves: chains
                 .iter()

@@ -70,6 +70,10 @@ impl AggregatorState {
         RecoveryStatus { halt, last_loss, certified_heights }
     }
 
+    pub fn list_losses(&self) -> Vec<AcceptedLoss> {
+        self.earlier_losses.iter().copied().chain(self.recovery.last_loss).collect()
+    }
+
     /// Returns `false`, and changes nothing, if the command does not fit the state.
     pub fn apply_recovery_command(&mut self, store: &mut Store, command: RecoveryCommand) -> bool {
         let (current_halt, version) = (self.recovery.halt, self.registry.get_version());
@@ -165,6 +169,10 @@ impl AggregatorState {
             registry_version,
             accepted_at_ms,
         });
+        if let Some(previous) = loss.and(self.recovery.last_loss) {
+            self.earlier_losses.push(previous);
+            Key::EarlierLosses.write_value(store, &self.earlier_losses);
+        }
         self.recovery = RecoveryState { halt: None, last_loss: loss.or(self.recovery.last_loss) };
         Key::Recovery.write_value(store, &self.recovery);
         true

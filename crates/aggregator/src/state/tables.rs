@@ -31,6 +31,8 @@ pub enum Key {
     BlockHashPrefixes { last_sequence: u64 },
     /// The last sequence whose hash prefix is backfilled, or `u64::MAX` once all are.
     BackfillCursor,
+    /// The `Vec<AcceptedLoss>` before the last. Absent until the second loss.
+    EarlierLosses,
 }
 
 impl Key {
@@ -50,6 +52,7 @@ impl Key {
             Self::CheckpointBlock { last_sequence } => encode(&(21u8, last_sequence.to_be_bytes())),
             Self::LogPeaks => vec![22],
             Self::BackfillCursor => vec![24],
+            Self::EarlierLosses => vec![25],
             Self::BlockHashPrefixes { last_sequence } => {
                 encode(&(23u8, last_sequence.to_be_bytes()))
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::ChainView;
-use buttonwood_messages::recovery::{AcceptedLoss, GetRecoveryStatus, ReportCheckpoint};
+use buttonwood_messages::recovery::{AcceptedLoss, GetLosses, GetRecoveryStatus, ReportCheckpoint};
 use buttonwood_protocol::{EpochHeader, Height};
 use buttonwood_storage::StorageError;
 use futures::FutureExt;
@@ -61,12 +61,7 @@ pub async fn fetch_last_loss(
 
 /// Returns the losses that the operator has accepted as of `view`, oldest first.
 async fn fetch_losses(chain: &Chain, view: &ChainView) -> Result<Vec<AcceptedLoss>, Interruption> {
-    let losses = chain
-        .context
-        .aggregator
-        .call(GetRecoveryStatus)
-        .await
-        .map(|it| Vec::from_iter(it.last_loss));
+    let losses = chain.context.aggregator.call(GetLosses).await;
     let losses = losses.map_err(|error| Interruption::Conflict(error.to_string()))?;
     if losses.last().is_some_and(|loss| loss.registry_version > view.quota.registry_version) {
         return Err(Interruption::Conflict("a loss was accepted during recovery".to_owned()));

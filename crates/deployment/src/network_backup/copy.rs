@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use buttonwood_aggregator::Cut;
 use buttonwood_messages::aggregator::GetNetworkStatus;
+use buttonwood_messages::health::NetworkProblem;
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, Registry, list_replicas};
 use buttonwood_replication::{ReplicaStatus, Role};
@@ -167,7 +169,7 @@ impl BackupRun {
     }
 
     async fn copy_aggregator(&self) -> Result<Hash, BackupError> {
-        let min_sequence = self.fetch_latest_sequence().await?;
+        let min_sequence = self.wait_for_next_sequence().await?;
         let may_end = || self.pending_chains.lock().is_empty();
         let source = try_replicas(async |attempt| {
             self.copy_group(GroupId::Aggregator, attempt, may_end).await
@@ -188,14 +190,24 @@ impl BackupRun {
         Ok(hash)
     }
 
-    /// A linearizable read. A replica that is cut off from its peers would give an old cut.
-    async fn fetch_latest_sequence(&self) -> Result<u64, DeploymentError> {
-        let aggregator = AggregatorClient::new(&self.endpoint);
-        let status =
-            retry_until(Instant::now() + self.timeout, "the aggregator's leader", || async {
-                aggregator.call(GetNetworkStatus).await.map_err(|error| error.to_string())
-            });
-        Ok(status.await?.checkpoint.checkpoint.sequence)
+    /// Returns the sequence of a checkpoint from after this call began, because a recovery discards what
+    /// was committed after its cut's time. An aggregator that has stopped gives its last one. The reads
+    /// are linearizable: a replica that is cut off from its peers would give an old cut.
+    async fn wait_for_next_sequence(&self) -> Result<u64, DeploymentError> {
+        let (aggregator, min_sequence) = (AggregatorClient::new(&self.endpoint), OnceLock::new());
+        retry_until(Instant::now() + self.timeout, "the aggregator's leader", || async {
+            let status =
+                aggregator.call(GetNetworkStatus).await.map_err(|error| error.to_string())?;
+            let sequence = status.checkpoint.checkpoint.sequence;
+            // The next checkpoint may have been proposed, with its time, before the first read.
+            let min_sequence = *min_sequence.get_or_init(|| sequence + 2);
+            let is_stopped = status.problems.iter().any(NetworkProblem::stops_checkpoints);
+            match is_stopped || sequence >= min_sequence {
+                true => Ok(sequence),
+                false => Err(format!("it has not made checkpoint {min_sequence}")),
+            }
+        })
+        .await
     }
 
     /// An attempt that starts after the cut is as good: a restored chain discards what follows it.

@@ -3,8 +3,13 @@
 use buttonwood_chain::EpochCadence;
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{GetOperation, OperationStatus, SubmitOperations};
-use buttonwood_protocol::{ClaimMode, GroupId, NodeId, SignedOperation};
-use buttonwood_runtime::simulation::SimulatedDisk;
+use buttonwood_messages::recovery::{AcceptLoss, DeclareLoss};
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    ClaimMode, GroupId, KeyHolder, NodeId, RegistryChange, RegistryUpdate, RegistryVersion,
+    SignedOperation,
+};
+use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::{Cluster, Configuration, Target};
 use buttonwood_transport::testing::list_replicas;
 
@@ -162,4 +167,39 @@ fn a_chain_that_reaches_a_gateway_serves_receipts_without_the_aggregator() {
     cluster.simulation.run_for(30 * SECOND);
     let status = read_operation_status(cluster, creation);
     assert!(matches!(status, OperationStatus::Certified(_)), "{status:?}");
+}
+
+#[test]
+fn a_chain_that_misses_two_recoveries_keeps_only_the_operations_from_before_the_first_cut() {
+    let cluster = &mut Cluster::start(Configuration::new(6));
+    cluster.add_signing_key(KeyHolder::Aggregator, &derive_key("aggregator", 2));
+    measure_withdrawal_ms(cluster, 1);
+    let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+    let checkers = cluster.list_machines(&cluster.list_checkers());
+    cluster.simulation.block_links(&replicas, &checkers);
+    let earlier = commit_uncertified_withdrawal(cluster);
+    let backups = copy_disks(cluster, GroupId::Aggregator);
+    cluster.simulation.run_for(SECOND);
+    let later = commit_uncertified_withdrawal(cluster);
+    replicas.iter().for_each(|it| cluster.simulation.fail_machine(*it, Failure::PowerLoss));
+    cluster.simulation.heal_network();
+    recover_aggregator(cluster, &backups);
+    cluster.run_as_operator("accepting a second loss", |client| async move {
+        let key = derive_key("aggregator", 2).get_public_key();
+        let update = RegistryUpdate::sign(
+            RegistryVersion(2),
+            RegistryChange::RotateAggregatorKey { key },
+            client.endpoint.get_network_id(),
+            &derive_key("operator", 0),
+        );
+        client.call_aggregator(DeclareLoss).await;
+        client.call_aggregator(AcceptLoss { update }).await;
+    });
+
+    replicas.iter().for_each(|machine| cluster.restart_machine(*machine));
+    measure_withdrawal_ms(cluster, 1);
+    let status = read_operation_status(cluster, &earlier);
+    assert!(matches!(status, OperationStatus::Certified { .. }), "{status:?}");
+    let status = read_operation_status(cluster, &later);
+    assert!(matches!(status, OperationStatus::Unknown { .. }), "{status:?}");
 }

@@ -473,6 +473,20 @@ async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
         assert_eq!(restore("earlier").expect_json()["restored_count"], expected_count);
     }
     restore("later").expect_error(2, "DATA_EXISTS", "another cut");
+
+    network.start_all_nodes();
+    wait_until("the aggregator halts", || network.is_halted());
+    network.run(&format!("{BACK_UP} halted")).expect_json();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_cut_of_an_idle_network_follows_the_start_of_its_backup() {
+    let network = Network::start().await;
+    for index in 0..2 {
+        let latest = network.client.get_network_status().await.unwrap().checkpoint.checkpoint;
+        let report = network.run(&format!("{BACK_UP} backup-{index}")).expect_json();
+        assert!(report["cut_sequence"].as_u64().unwrap() > latest.sequence + 1, "{report}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
