@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::ReplicationSettings;
 use crate::flush_schedule::FlushSchedule;
+use crate::history::History;
 use crate::log::Log;
 use crate::raft_types::{RaftEntry, RaftLogId, Types, build_stored_membership};
 use crate::state::{LockedState, SharedState};
@@ -23,6 +24,8 @@ use crate::types::{Entry, LogId, Payload, get_next_index};
 
 /// Holds the id of the last entry that a flushed state contains.
 pub(crate) const APPLIED_ID_KEY: &[u8] = b"\0replication/applied";
+/// Holds the history in which a state was flushed, for a replica that loses all other files.
+const HISTORY_KEY: &[u8] = b"\0replication/history";
 /// An entry can take a whole block of the log, so this bounds the log between two flushes.
 const MIN_COUNTED_ENTRY_BYTES: usize = 1 << 10;
 /// One job, which holds the lock on the state, ends after the command that reaches this.
@@ -65,6 +68,11 @@ impl FlushedState {
     /// Returns `None` if the id of the last entry in `snapshot` is unreadable.
     pub fn from_damaged(snapshot: StoreSnapshot) -> Option<Self> {
         Some(Self { id: decode_applied_id(snapshot.try_get(APPLIED_ID_KEY).ok()?), snapshot })
+    }
+
+    /// Returns `None` if the history is unreadable, or release 0.2.0 or earlier made the flush. Blocks.
+    pub fn read_history(&self) -> Option<History> {
+        decode(&self.snapshot.try_get(HISTORY_KEY).ok()??).ok()
     }
 
     fn to_snapshot(&self) -> Snapshot {
@@ -243,9 +251,11 @@ impl Applier {
 
     async fn start_flush(&mut self, applied_id: LogId) -> io::Result<()> {
         let mut state = self.state.lock_state().await;
+        let history = self.log.get_history().unwrap_or_default().history;
         let freeze = move || {
             state.prepare_flush();
             state.get_store().put(APPLIED_ID_KEY, &encode(&applied_id));
+            state.get_store().put(HISTORY_KEY, &encode(&history.without_irrevocable_entry()));
             state.get_store().freeze()
         };
         let job = self.host.run_blocking(freeze).await;

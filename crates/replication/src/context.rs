@@ -17,7 +17,7 @@ use crate::backup::serve_backups;
 use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
-use crate::history::{HistoryFile, HistoryState, StoredHistory};
+use crate::history::{History, HistoryFile, HistoryState, StoredHistory};
 use crate::leader_fitness::LeaderCheck;
 use crate::log::Log;
 use crate::messages::Refusal;
@@ -35,6 +35,7 @@ pub const LOG_DIRECTORY: &str = "log";
 pub(crate) struct StoredState {
     /// Of a damaged store, whatever can still be offered to peers.
     flushed: FlushedState,
+    flushed_history: Option<History>,
     rebuild_cause: Option<String>,
 }
 
@@ -44,7 +45,7 @@ impl StoredState {
         let (rebuild_cause, remains) = damaged.map(|it| (it.cause, it.remains)).unzip();
         let remains = remains.flatten().and_then(FlushedState::from_damaged);
         let flushed = remains.unwrap_or_else(|| FlushedState::new(store.get_flushed_snapshot()));
-        Self { flushed, rebuild_cause }
+        Self { flushed_history: flushed.read_history(), flushed, rebuild_cause }
     }
 }
 
@@ -86,7 +87,7 @@ impl ReplicaContext {
         directory: DataDirectory,
         settings: ReplicationSettings,
         state: Arc<dyn SharedState>,
-        StoredState { flushed, rebuild_cause }: StoredState,
+        StoredState { flushed, flushed_history, rebuild_cause }: StoredState,
     ) -> Result<(Arc<Self>, JoinSet<()>), ReplicationError> {
         let node = endpoint.get_node_id();
         let NodeId::Replica { group, index } = node else {
@@ -106,7 +107,7 @@ impl ReplicaContext {
         }
         let recovered = Report::new(&log.get_hard_state(), log.get_last_id());
         let history_file = Arc::new(HistoryFile::new(directory.clone()));
-        let stored = match log.get_history() {
+        let mut stored = match log.get_history() {
             Some(stored) if log.get_last_id() == flushed.id => {
                 let (file, flushed_id) = (history_file.clone(), flushed.id);
                 host.run_blocking(move || file.select_later_history(stored, flushed_id)).await?
@@ -119,6 +120,13 @@ impl ReplicaContext {
                 StoredHistory { history, has_caught_up: true, previous_history_id: None }
             }
         };
+        // Only then do the tables cover every entry that this disk has.
+        if stored.history.is_legacy()
+            && log.get_last_id() == flushed.id
+            && let Some(history) = flushed_history.filter(|history| !history.is_legacy())
+        {
+            stored = StoredHistory { history, ..StoredHistory::default() };
+        }
         let history = HistoryState::new(stored, recovered.term, host.get_random_u64());
         let peers = Peers::new(endpoint.clone(), log, history, group, index, &settings);
         let incarnation = peers.own_record.record.incarnation;

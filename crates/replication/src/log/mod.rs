@@ -47,8 +47,9 @@ pub(crate) const SYNC_STALL_TIME: Duration = Duration::from_millis(400);
 struct Batch {
     records: Vec<Record>,
     size_bytes: u64,
-    /// Such a batch is written atomically.
     needs_new_segment: bool,
+    /// A crash leaves all of `records` or none. It requires `needs_new_segment`.
+    is_atomic: bool,
     /// Called once `records` and everything before them is durable.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
 }
@@ -270,7 +271,7 @@ impl Log {
     }
 
     /// Before Raft starts, durably extends the log backwards by `entries`, which follow `previous_id`
-    /// and end with the last purged entry. It writes the whole log again, as one atomic batch.
+    /// and end with the last purged entry. It writes the whole log again, atomically.
     pub async fn prepend_entries(
         &self,
         previous_id: Option<LogId>,
@@ -280,7 +281,8 @@ impl Log {
         entries.extend(self.read_entries(0..u64::MAX, usize::MAX).await);
         {
             let mut state = self.lock_state();
-            (state.index, state.batch.needs_new_segment) = (Index::new(previous_id), true);
+            state.index = Index::new(previous_id);
+            (state.batch.needs_new_segment, state.batch.is_atomic) = (true, true);
             state.queue_entries(entries);
         }
         self.wait_until_synced().await

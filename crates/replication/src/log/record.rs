@@ -11,7 +11,7 @@ use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId};
 
 const HEADER_BYTES: usize = 8;
-pub(super) const CHECKSUM_OFFSET: usize = 4;
+const CHECKSUM_OFFSET: usize = 4;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Record {

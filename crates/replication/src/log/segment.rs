@@ -7,9 +7,7 @@ use std::sync::Arc;
 
 use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem, WriteRing};
 
-use super::record::{
-    BatchTrailer, CHECKSUM_OFFSET, Record, decode_record, encode_padding, encode_record,
-};
+use super::record::{BatchTrailer, Record, decode_record, encode_padding, encode_record};
 
 const BLOCK_BYTES: u64 = DIRECT_IO_ALIGNMENT_BYTES as u64;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
@@ -156,31 +154,45 @@ impl Appender {
 
     /// Appends `records` with one write and one sync, and returns their locations. Fails if the
     /// file has been deleted, replaced or overwritten, because a sync alone would still succeed.
-    ///
-    /// With `is_atomic`, a crash leaves all of `records` or none. That takes a second write and sync.
     pub fn append_records(
         &mut self,
         file_system: &dyn FileSystem,
         records: &[Record],
-        is_atomic: bool,
     ) -> io::Result<Vec<Location>> {
         if !self.is_file_unchanged() {
             // Another program has changed the file. An older copy lacks the last record, and the
             // scan repairs damage to earlier ones.
             self.segment.read_records(self.last_record_offset..self.length)?;
         }
-        let (offset, mut buffer, locations) = self.encode_records(records);
-        if is_atomic {
-            // An invalid record ends its batch, and a write that changes one byte cannot tear.
-            buffer[CHECKSUM_OFFSET] ^= 1;
-            self.segment.file.write_at(offset, &buffer)?;
-            self.segment.file.sync()?;
-            buffer[CHECKSUM_OFFSET] ^= 1;
-            buffer.truncate(DIRECT_IO_ALIGNMENT_BYTES);
-        }
+        let (offset, buffer, locations) = self.encode_records(records);
         self.segment.file.write_at(offset, &buffer)?;
         self.segment.file.sync()?;
         self.status = self.segment.check_path(file_system)?;
+        Ok(locations)
+    }
+
+    /// Atomically replaces the empty segment's file by one with `records`, and returns their locations.
+    /// Each is a batch of its own, so that damage to one hides no other.
+    pub fn replace_file(
+        &mut self,
+        file_system: &dyn FileSystem,
+        records: &[Record],
+    ) -> io::Result<Vec<Location>> {
+        assert_eq!(self.length, 0, "only an empty segment is replaced");
+        let (mut contents, mut locations) = (Vec::new(), Vec::new());
+        for record in records.chunks(1) {
+            let (_, buffer, location) = self.encode_records(record);
+            contents.extend(buffer);
+            locations.extend(location);
+        }
+        let Segment { sequence, capacity_bytes, path, .. } = &*self.segment;
+        contents.resize(self.length.max(*capacity_bytes) as usize, 0);
+        self.segment.check_path(file_system)?;
+        file_system.write_file_atomically(path, &contents)?;
+        let directory = path.parent().expect("a segment's path has a directory");
+        self.segment = Arc::new(Segment::open(file_system, directory, *sequence)?);
+        self.status = self.segment.status;
+        locations.iter_mut().for_each(|location| location.segment = self.segment.clone());
         Ok(locations)
     }
 

@@ -79,8 +79,7 @@ fn an_append_fails_after_an_old_copy_has_overwritten_the_segment_but_not_after_a
     let (file_system, filling) = (&**host.get_file_system(), segment::Filling::Zeros);
     let allocated = segment::Segment::allocate(file_system, directory.path(), 0, 1, filling, None);
     let mut appender = segment::Appender::new(allocated.unwrap(), 1);
-    let mut append =
-        || appender.append_records(file_system, &[Record::HardState(Box::default())], false);
+    let mut append = || appender.append_records(file_system, &[Record::HardState(Box::default())]);
     let path = segment::get_segment_path(directory.path(), 0);
     let touch = || std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     append().unwrap();
@@ -146,6 +145,24 @@ async fn a_power_loss_while_entries_are_prepended_loses_no_entry() {
         }
     }
     assert_eq!(start_indexes, [2, 6].into());
+}
+
+#[tokio::test]
+async fn a_corrupt_entry_of_a_rewritten_log_hides_no_other() {
+    let entries = Vec::from_iter((0..12).map(|index| build_entry(1, index, 300)));
+    let open = OpenLog::open(create_disk(), Some(entries[5].id)).await;
+    open.append_synced(entries[6..].to_vec()).await;
+    open.log.prepend_entries(None, entries[..6].to_vec()).await.unwrap();
+    let locations = Vec::from_iter(open.log.lock_state().index.iterate_locations().cloned());
+    for index in 1..entries.len() - 1 {
+        let (disk, Location { segment, range }) = (open.disk.copy(), &locations[index]);
+        let path = segment::get_segment_path(DIRECTORY.as_ref(), segment.sequence);
+        disk.corrupt_byte(&path, range.start + 100).unwrap();
+        let recovered = OpenLog::open(disk, None).await;
+        assert!(recovered.read_all().await == entries[..index], "before entry {index}");
+        assert_eq!(recovered.log.adopt_detached_entries(), Some(entries[index].id));
+        assert!(recovered.read_all().await == entries[index + 1..], "after entry {index}");
+    }
 }
 
 #[tokio::test]

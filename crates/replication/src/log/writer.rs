@@ -132,7 +132,7 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
                 batch.records.splice(..0, log.get_history().map(Box::new).map(Record::History));
             }
             let (records, file_system) = (batch.records, pool.host.get_file_system().clone());
-            let is_atomic = batch.needs_new_segment;
+            let is_atomic = batch.is_atomic;
             let suits_ring = !is_atomic
                 && batch.size_bytes <= MAX_RING_BATCH_BYTES
                 && log.estimate_sync_duration() <= MAX_RING_SYNC_DURATION;
@@ -141,7 +141,10 @@ pub(super) async fn run_writer(log: &Log, mut pool: SegmentPool, segment: Segmen
             let write = async {
                 let Some(ring) = ring else {
                     let write = move || {
-                        let result = appender.append_records(&*file_system, &records, is_atomic);
+                        let result = match is_atomic {
+                            true => appender.replace_file(&*file_system, &records),
+                            false => appender.append_records(&*file_system, &records),
+                        };
                         (result, records, appender)
                     };
                     return pool.host.run_blocking(write).await;

@@ -333,6 +333,26 @@ fn a_replica_whose_log_is_truncated_before_it_joined_its_history_catches_up() {
 }
 
 #[test]
+fn a_replica_that_keeps_only_its_tables_catches_up() {
+    for has_installed_snapshot in [false, true] {
+        let mut cluster = start_purged_cluster();
+        let machine = cluster.machines[1];
+        if has_installed_snapshot {
+            cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+            cluster.simulation.restart_process(machine);
+            cluster.assert_converged(&[0, 1, 2]);
+        }
+        cluster.simulation.fail_machine(machine, Failure::ProcessCrash);
+        let disk = cluster.get_disk(1);
+        let segments = disk.list_files("data/log".as_ref()).unwrap();
+        segments.iter().for_each(|(path, _)| disk.remove(path).unwrap());
+        disk.remove("data/history".as_ref()).unwrap();
+        cluster.simulation.restart_process(machine);
+        cluster.assert_durable(1);
+    }
+}
+
+#[test]
 fn a_damaged_replica_with_the_longest_log_is_rebuilt_from_peers_that_have_applied_nothing() {
     for lacks_first_segment in [false, true] {
         let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
