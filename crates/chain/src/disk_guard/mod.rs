@@ -3,6 +3,7 @@
 //! Each replica measures its own disk. While that is under pressure it tells its peers, so whichever
 //! replica leads knows. Otherwise nothing is sent. See `journal/disk-guard.md`.
 
+mod catch_up;
 mod pressure;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::catch_up::CatchUpTracker;
 use self::pressure::{
     DiskPressure, GrowthBaseline, compute_check_interval, describe_refusal, is_low,
 };
@@ -134,7 +136,10 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
     let mut stored_baseline = read_baseline(host, &baseline_path).await;
     let (mut baseline, mut previous_report, mut peers) =
         (stored_baseline, DiskReport::default(), None);
+    let mut catch_up = CatchUpTracker::default();
     loop {
+        // Before the measurements, so that a catch-up that ends during them leaves no baseline.
+        let has_all_data = catch_up.has_all_data(&chain.replica.get_status());
         let (file_system, path) = (host.get_file_system().clone(), data_path.clone());
         // The scan reports a data directory that cannot be read.
         let space = host.run_blocking(move || file_system.measure_space(&path)).await.ok();
@@ -143,9 +148,17 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
             Some(space) => {
                 let snapshot = chain.replica.lock_state().await.store.get_flushed_snapshot();
                 let stored_bytes = host.run_blocking(move || snapshot.measure_stored_bytes()).await;
-                report.pressure = GrowthBaseline::assess_disk(&mut baseline, space, stored_bytes);
+                // What a repair or a catch-up writes is no growth of the chain.
+                if catch_up.take_repair(&chain.replica.get_status()) {
+                    baseline = None;
+                }
+                let mut assessed = baseline;
+                report.pressure = GrowthBaseline::assess_disk(&mut assessed, space, stored_bytes);
                 report.claim_limit =
-                    baseline.and_then(|it| it.compute_claim_limit(space, stored_bytes));
+                    assessed.and_then(|it| it.compute_claim_limit(space, stored_bytes));
+                if has_all_data {
+                    baseline = assessed;
+                }
             }
             None if space.is_none() => {}
             None => (baseline, peers) = (None, None),

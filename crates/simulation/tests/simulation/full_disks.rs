@@ -3,7 +3,8 @@
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::SubmitOperations;
 use buttonwood_protocol::{Action, Amount, ChainId, ClaimMode, GroupId, NodeId, list_replicas};
-use buttonwood_runtime::DiskSpace;
+use buttonwood_runtime::simulation::SimulatedDisk;
+use buttonwood_runtime::{DiskSpace, FileSystem};
 use buttonwood_simulation::{Cluster, Configuration, Target, get_token};
 
 use crate::support::*;
@@ -85,6 +86,36 @@ fn a_chain_that_fills_a_followers_disk_is_refused_until_space_is_freed() {
         |client| async move { client.submit_operations(refused).await },
     );
     settle_and_check(&mut cluster);
+}
+
+#[test]
+fn the_repair_of_a_replica_on_a_low_disk_does_not_stop_its_chain() {
+    for loses_whole_disk in [true, false] {
+        let mut cluster = start_cluster();
+        for _ in 0..60 {
+            cluster.run_as_operator("withdrawing", |client| async move {
+                let withdrawal = sign_withdrawal(&client, 100, ClaimMode::Manual);
+                client.submit_operations(vec![withdrawal]).await
+            });
+        }
+        let follower = find_follower(&mut cluster, SOURCE);
+        let machine = cluster.get_machine(follower);
+        set_available_bytes(&mut cluster, follower, DISK_BYTES / 40);
+        if loses_whole_disk {
+            cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+        } else {
+            let disk = cluster.simulation.get_disk(machine);
+            let files = disk.list_files("".as_ref()).unwrap();
+            let (path, _) = files.iter().find(|(path, _)| path.ends_with("tables")).unwrap();
+            disk.remove(path).unwrap();
+        }
+        cluster.restart_machine(machine);
+        // The deleted files have freed space.
+        set_available_bytes(&mut cluster, follower, DISK_BYTES / 39);
+        assert_eq!(read_disk_problem(&mut cluster, SOURCE), None, "{loses_whole_disk}");
+        transfer_locally(&mut cluster, SOURCE);
+        settle_and_check(&mut cluster);
+    }
 }
 
 #[test]
