@@ -120,7 +120,28 @@ impl LoadedNode {
         config_path: &Path,
         state_directory: Option<PathBuf>,
     ) -> Result<Self, ConfigError> {
+        let loaded =
+            Self::load_files(NodeConfig::read(config_path)?, config_path, state_directory)?;
+        loaded.check_signing_keys()?;
+        loaded.check_chain_genesis_file()?;
+        Ok(loaded)
+    }
+
+    /// For the copy of a running replica's data: the only secret that it reads is the credential.
+    pub fn load_for_copy(
+        config_path: &Path,
+        state_directory: PathBuf,
+    ) -> Result<Self, ConfigError> {
         let config = NodeConfig::read(config_path)?;
+        let config = NodeConfig { signing_key_files: Vec::new(), object_store: None, ..config };
+        Self::load_files(config, config_path, Some(state_directory))
+    }
+
+    fn load_files(
+        config: NodeConfig,
+        config_path: &Path,
+        state_directory: Option<PathBuf>,
+    ) -> Result<Self, ConfigError> {
         let (file, node, network) =
             (ConfigFile(config_path.to_owned()), config.node, config.network);
         let genesis = file.read_named_file("genesis_file", &config.genesis_file, |path| {
@@ -180,7 +201,7 @@ impl LoadedNode {
                 file.read_named_file(key, &store.credential_file, read_credential_file);
             credential.map(|credential| Arc::new(S3Store::new(store.get_location(), credential)))
         });
-        let loaded = Self {
+        Ok(Self {
             object_store: object_store.transpose()?,
             config,
             genesis,
@@ -192,10 +213,7 @@ impl LoadedNode {
             former_addresses,
             file,
             state_directory,
-        };
-        loaded.check_signing_keys()?;
-        loaded.check_chain_genesis_file()?;
-        Ok(loaded)
+        })
     }
 
     /// Returns `host` with the object store of the configuration, if that has one.

@@ -69,8 +69,7 @@ impl NodeRunner for ProcessRunner {
         let state_directory = self.data_directory.join(node.to_string());
         let load = move || {
             discard_state(&state_directory)?;
-            LoadedNode::load_with_state(&config_path, Some(state_directory))
-                .map_err(DeploymentError::from)
+            LoadedNode::load_for_copy(&config_path, state_directory).map_err(DeploymentError::from)
         };
         let loaded = Host::real().run_blocking(load).await.map_err(|error| error.to_string())?;
         let path = loaded.get_data_path().map_err(|error| error.to_string())?;

@@ -17,10 +17,12 @@ use crate::error::refuse_spec;
 use crate::files::{PUBLIC_MODE, generate_key, remove_path, replace_file, replace_key_file};
 use crate::member::{read_member_file, read_member_replica};
 use crate::network_health::{find_unready_peer, list_peers};
+use crate::replacement::is_at_host;
 use crate::retry::retry_until;
 use crate::topology::get_preferred_leader;
 use crate::{
-    DeploymentError, HostRole, NodeConfig, NodeHealth, OldData, layout, read_files, write_files,
+    Deployment, DeploymentError, Files, HostRole, HostSpec, NodeConfig, NodeHealth, OldData,
+    layout, read_files, write_files,
 };
 
 /// Bounds the sequencers that hand over together.
@@ -47,6 +49,32 @@ fn fits_batch(step: &NodeMove, batch: &[NodeMove]) -> bool {
     batch.len() < MAX_BATCH_MOVES
         && step.source.iter().chain([&step.target.name]).all(has_capacity)
         && (is_new_pool_node(step) || !batch.iter().any(|other| are_peers(other.node, step.node)))
+}
+
+/// Returns the files of `node` that the copy of its data needs. The target gets the signing keys and all
+/// other secrets only with the switch, because an abandoned move replaces just the credential.
+fn read_files_for_copy(deployment: &Deployment, node: NodeId) -> Result<Files, DeploymentError> {
+    let directory = deployment.get_node_directory(node);
+    let config = NodeConfig::read(&deployment.get_config_path(node))?;
+    let paths = [
+        layout::CONFIG_FILE.into(),
+        config.credential_file,
+        config.genesis_file,
+        config.node_records_file,
+    ];
+    let mut files = read_files(&directory, is_node_state)?;
+    files.retain(|name, _| paths.iter().any(|path| directory.join(path) == directory.join(name)));
+    Ok(files)
+}
+
+/// Returns whether `replica` runs on `host`. A member's replica is in no bundle until it has moved.
+fn is_on_host(deployment: &Deployment, replica: NodeId, host: &HostSpec) -> bool {
+    match deployment.get_host_name(replica) {
+        Some(name) => name == host.name,
+        None => {
+            deployment.get_record(replica).is_ok_and(|it| is_at_host(&it.record, &host.address))
+        }
+    }
 }
 
 impl PlacementEditor {
@@ -208,8 +236,8 @@ impl Application<'_> {
         let (operator, deadline) = (self.create_operator()?, Instant::now() + self.timeout);
         let list_group = |node: NodeId| node.get_group().into_iter().flat_map(list_replicas);
         let is_target_free = |step: &&NodeMove| {
-            list_peers(step.node)
-                .all(|peer| self.editor.deployment.get_host_name(peer) != Some(&step.target.name))
+            !list_peers(step.node)
+                .any(|peer| is_on_host(&self.editor.deployment, peer, &step.target))
         };
         let possible_moves = Vec::from_iter(moves.iter().filter(is_target_free));
         let mut last_error =
@@ -262,10 +290,7 @@ impl Application<'_> {
             let bundle = self.editor.deployment.get_bundle_directory(&target.name);
             let directory = bundle.join(layout::INCOMING_DIRECTORY).join(node.to_string());
             self.editor.link_chain_genesis(*node, &bundle)?;
-            write_files(
-                &directory,
-                &read_files(&self.editor.deployment.get_node_directory(*node), is_node_state)?,
-            )?;
+            write_files(&directory, &read_files_for_copy(&self.editor.deployment, *node)?)?;
             renew_generation(&directory)?;
         }
         self.distribute_bundles().await?;

@@ -59,7 +59,7 @@ impl NodeRunner for SimulatedRunner {
     }
 
     async fn copy_replica(&self, node: NodeId, config_path: PathBuf) -> Result<(), String> {
-        let loaded = LoadedNode::load_with_state(&config_path, Some(STATE_DIRECTORY.into()));
+        let loaded = LoadedNode::load_for_copy(&config_path, STATE_DIRECTORY.into());
         let loaded = loaded.map_err(|error| error.to_string())?;
         let endpoint = loaded.create_client(Host::real());
         let (mut stream, mut chunks) =

@@ -1,8 +1,8 @@
 //! Moves and rebuilds, by the real `deploy apply` and controller.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use buttonwood_deployment::{Enrollment, HostAddresses, LayoutVersion, layout};
+use buttonwood_deployment::{Enrollment, HostAddresses, LayoutVersion, layout, read_files};
 use buttonwood_messages::health::HealthService;
 use buttonwood_protocol::{GroupId, NodeId, SignedNodeRecord};
 use buttonwood_runtime::simulation::ProcessStatus;
@@ -277,6 +277,28 @@ fn the_credentials_of_abandoned_moves_are_replaced() {
     for host in HOST_NAMES {
         assert_eq!(cluster.list_nodes_with_data(host), cluster.list_current_nodes(host), "{host}");
     }
+    finish_run(cluster, workload);
+}
+
+#[test]
+fn the_target_of_a_move_gets_no_secret_but_the_credential_before_the_switch() {
+    let (mut cluster, workload) = start_cluster(11);
+    let apply = cluster.start_apply(Some("c1"));
+    cluster
+        .wait_until("copying", |cluster| cluster.get_counters().get_count("placement: copies") > 0);
+    let mut names = BTreeSet::new();
+    for host in HOST_NAMES {
+        let bundle = cluster.open_deployment().get_bundle_directory(host);
+        let directory = bundle.join(layout::INCOMING_DIRECTORY);
+        if directory.exists() {
+            let paths = read_files(&directory, |_| false).unwrap().into_keys();
+            names.extend(paths.map(|path| path.split_once('/').unwrap().1.to_owned()));
+        }
+    }
+    let expected = [layout::CONFIG_FILE, layout::CREDENTIAL_FILE, layout::GENERATION_FILE];
+    assert_eq!(names, expected.map(str::to_owned).into());
+    cluster.wait_until("draining", |cluster| apply.has_exited(cluster));
+    assert_eq!(cluster.list_current_nodes("c1"), []);
     finish_run(cluster, workload);
 }
 
