@@ -35,3 +35,15 @@ the source's certified time on. If one exists, rows without a receipt are `unkno
 **Cost.** One more certification at the start of a run, and every 2 minutes. Runs of earlier releases leave no marker.
 
 **Tests.** `a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute`. The two tests above expected `unpaid` right after a kill, which was this bug, and now expect `unknown`.
+
+## A payout that release 0.2.0 started
+
+A developer, a model, checked these. Their executed rows were always found, since the ids are unchanged. But a killed run's signing has no marker, so a dry run called its row `unpaid` while it could execute.
+
+Now, if the payout's last executed operation has no marker, its other rows are `unknown` for 6 minutes: that release's lifetime, and a minute for the certification that precedes the signing.
+So is a payout of this release that was killed before its first marker.
+
+**Not covered.** A run of 0.2.0 that resumes an older payout and has executed nothing yet leaves no trace on the chain.
+
+**Tests.** `without_a_marker_a_row_is_unknown_for_a_lifetime_after_the_last_operation`, which failed without the fix, and `a_row_is_unknown_until_the_period_of_its_marker_has_ended`.
+`a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute` expected `unpaid` for guards without a marker, which was this bug.

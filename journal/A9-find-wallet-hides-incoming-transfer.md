@@ -13,6 +13,8 @@ positions, and `partially_searched_sources` names each source where it stopped b
 `a_latest_item_behind_a_flooded_bucket_is_found_if_required_and_else_reported_as_unexamined`.
 
 Rejected: paging through all history. The index is by destination and wallet, so by calculation a source of a billion exits would read 75,000 pages for one wallet
-among 300 chains, and a program that follows tokens would never end. The explorer does not read the field; it always says that an old transfer may be missing.
+among 300 chains, and a program that follows tokens would never end.
+
+The explorer ignored the field. It now names those sources, and does not call an empty list complete. Its test, which failed before, is "a wallet's page names the sources whose older exits were not searched".
 
 Test: `listings::incoming_transfer_is_found_behind_colliding_and_uncertified_exits`.

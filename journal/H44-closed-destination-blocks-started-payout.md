@@ -1,7 +1,9 @@
-# H44: closed destination blocks started payout
+# H44: a closed destination blocked a started payout
 
-**Found by** an independent tester, a model. **Open.** Its expected failures: `cli/started_payout_blocked_by_closed_chain.py`.
+**Found by** an independent tester, a model (`cli/started_payout_blocked_by_closed_chain.py`). A payout that had executed its guards but no row paid nothing once one of its destinations was closed.
 
-A started payout with no paid row pays nothing once one of its destinations is closed.
+**Cause.** A closed destination stopped every payout without a paid row. But a started one has used its name, so its file can no longer be corrected.
 
-**Cause,** by reading. Not traced beyond the check of all destinations before the first row.
+**Fix.** It stops only a payout that has not started. Any other pays its rows to the other chains, and exits 4.
+
+**Test.** `a_started_payout_without_a_paid_row_pays_the_destinations_that_are_open`, which failed without the fix.

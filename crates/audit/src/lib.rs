@@ -28,6 +28,8 @@ pub use export::{
 pub use flows::{Flow, Total};
 pub use known_rotations::KnownRotations;
 pub use partial_export::PartialExport;
-pub use reconciliation::{Reconciliation, RouteReport, SupplyReport, Verdict, reconcile_chains};
+pub use reconciliation::{
+    Reconciliation, RouteReport, SupplyReport, Verdict, reconcile_chains, reconcile_with_unstarted,
+};
 pub use saved_audit::{SavedAudit, list_saved_chains};
 pub use summary::{AuditSummary, AuditTotals, Holdings};

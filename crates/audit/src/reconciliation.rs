@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use buttonwood_protocol::{ChainId, Height, Registry, TokenId};
+use buttonwood_protocol::{ChainId, Height, Registry, RegistryVersion, TokenId};
 use rayon::prelude::*;
 
 use crate::flows::widen_amount;
@@ -84,6 +84,8 @@ pub struct Reconciliation {
     pub registry: Registry,
     /// Those in `registry` that are not audited.
     pub missing_chains: Vec<ChainId>,
+    /// Those that hold and have credited nothing, and so count as audited.
+    empty_chains: Vec<ChainId>,
     /// The chains for which [`SavedAudit::find_unverified_rotation`] finds one.
     pub retired_key_chains: Vec<ChainId>,
     /// The audited sources of unmatched credits, each with the height that would match them all.
@@ -99,15 +101,32 @@ type Audits<'a> = BTreeMap<ChainId, &'a SavedAudit>;
 
 /// Saves `audits`, which are of one or more distinct chains, and reconciles them.
 pub fn reconcile_chains(audits: &mut [SavedAudit]) -> Result<Reconciliation, AuditError> {
+    reconcile_with_unstarted(audits, &[])
+}
+
+/// Like [`reconcile_chains`], if the certified height of each of `unstarted_chains` is 0. A closed
+/// one that was admitted after the genesis needs no audit, because its first header is empty.
+pub fn reconcile_with_unstarted(
+    audits: &mut [SavedAudit],
+    unstarted_chains: &[ChainId],
+) -> Result<Reconciliation, AuditError> {
     audits.iter_mut().try_for_each(SavedAudit::save_verified)?;
     let registry = merge_registries(audits)?;
     let audits = Audits::from_iter(audits.iter().map(|it| (it.get_summary().header.chain, it)));
+    let is_empty = |chain: ChainId| {
+        let record = registry.get_chain(chain).filter(|_| unstarted_chains.contains(&chain));
+        record
+            .is_some_and(|record| record.is_closed && record.admitted_version > RegistryVersion(0))
+    };
     let chains = (0..registry.get_chain_count()).map(ChainId);
+    let (empty_chains, missing_chains) =
+        chains.filter(|chain| !audits.contains_key(chain)).partition(|chain| is_empty(*chain));
     let unverified =
         audits.iter().filter(|(_, it)| it.find_unverified_rotation(&registry).is_some());
     let mut result = Reconciliation {
         verdict: Verdict::Balanced,
-        missing_chains: chains.filter(|chain| !audits.contains_key(chain)).collect(),
+        missing_chains,
+        empty_chains,
         retired_key_chains: unverified.map(|(chain, _)| *chain).collect(),
         registry,
         required_heights: BTreeMap::new(),
@@ -234,7 +253,8 @@ impl Reconciliation {
         for ((destination, source, _), route) in &mut self.routes {
             route.has_retired_key =
                 [source, destination].iter().any(|chain| self.retired_key_chains.contains(chain));
-            route.is_destination_audited = audits.contains_key(destination);
+            route.is_destination_audited =
+                audits.contains_key(destination) || self.empty_chains.contains(destination);
             route.exits = audits.get(source).map(|_| route.exits.unwrap_or_default());
         }
     }

@@ -211,13 +211,15 @@ impl Client {
     pub async fn wait_for_credit(&self, exit: &Exit) -> Result<ClaimReceipt, ApiError> {
         let Exit { source, position, destination, .. } = *exit;
         let call = self.caller.call(Some(destination), move |server| async move {
-            self.fetch_claim(&server, destination, source, position).await?.ok_or_else(|| {
-                let message = format!(
-                    "position {position} of chain {source} has no certified credit on chain \
-                     {destination} yet"
-                );
-                Failure::new(ErrorCode::NotCertified, message)
-            })
+            let (code, cause) = match self.fetch_claim(&server, destination, source, position).await? {
+                Some(credit) if credit.exit == *exit => return Ok(credit),
+                Some(_) => (
+                    ErrorCode::NotFound,
+                    "holds another payment, so a recovery has voided this one; submit its transfer id again".to_owned(),
+                ),
+                None => (ErrorCode::NotCertified, format!("has no certified credit on chain {destination} yet")),
+            };
+            Err(Failure::new(code, format!("position {position} of chain {source} {cause}")))
         });
         call.await.map_err(mark_undecided)
     }

@@ -59,6 +59,7 @@ impl Client {
             &Mutex::new(BTreeSet::from_iter(urls.iter().map(|url| url.as_ref().to_owned())));
         let trust_roots = &caller.routes.trust_roots;
         let verifier = caller.call(None, |server| async move {
+            let requested_at = tokio::time::Instant::now();
             let info = fetch_network_info(&server).await.map_err(|failure| {
                 let failure = failure.explain_connection(&server.url);
                 let mut urls = candidate_urls.lock();
@@ -75,7 +76,9 @@ impl Client {
                 let message = format!("{} is in network {found}, not {expected}", server.url);
                 return Err(Failure::new(ErrorCode::InvalidArgument, message));
             }
-            trust_roots.create_verifier(&info)
+            let verifier = trust_roots.create_verifier(&info)?;
+            verifier.confirm_clock_reading(&info, requested_at);
+            Ok(verifier)
         });
         let verifier = Arc::new(verifier.await?);
         trust_roots.verifier.get_or_init(|| verifier.clone());

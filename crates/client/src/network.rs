@@ -9,29 +9,31 @@ use buttonwood_merkle::log::compute_root;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Registry, hash_network_leaf};
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::failure::{Failure, accept_field};
-use crate::verifier::{ClockReading, fetch_network_info};
+use crate::verifier::ClockReading;
 
 /// The checkpoint time is fetched again after this, which bounds the drift of its estimate.
 const MAX_CLOCK_READING_AGE: Duration = Duration::from_secs(60);
+/// A transfer id that another client may have signed is signed from a checkpoint that was the latest
+/// this recently. A gateway answers sequential reads 100 ms apart, so signings must share them.
+const MAX_RETRY_READING_AGE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Also brings [`Self::get_registry`] up to date.
     pub async fn get_network_info(&self) -> Result<NetworkInfo, ApiError> {
-        let call = self.caller.call(None, |server| async move {
-            let info = fetch_network_info(&server).await?;
-            self.verifier.accept_network_info(&info).map(|()| info)
-        });
+        let call = self
+            .caller
+            .call(None, |server| async move { self.verifier.load_network_info(&server).await });
         call.await
     }
 
     /// Returns the registry from a server that has reached the aggregator during this call.
     pub async fn fetch_latest_registry(&self) -> Result<Arc<Registry>, ApiError> {
         let call = self.caller.call(None, |server| async move {
-            let info = fetch_network_info(&server).await?;
-            self.verifier.accept_network_info(&info)?;
+            let info = self.verifier.load_network_info(&server).await?;
             let message = "cannot ask the aggregator for the latest registry";
             info.checkpoint.map(drop).ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
         });
@@ -71,15 +73,31 @@ impl Client {
     }
 
     pub(crate) async fn read_clock(&self) -> Result<ClockReading, ApiError> {
-        let get_recent_reading = || {
-            let reading = self.verifier.get_clock_reading();
-            reading.filter(|reading| reading.read_at.elapsed() < MAX_CLOCK_READING_AGE)
-        };
+        self.find_clock_reading(|reading| reading.read_at.elapsed() < MAX_CLOCK_READING_AGE).await
+    }
+
+    /// Returns a checkpoint at least as late as any that another client had read
+    /// [`MAX_RETRY_READING_AGE`] before this call.
+    pub(crate) async fn read_latest_clock(&self) -> Result<ClockReading, ApiError> {
+        let called_at = Instant::now();
+        self.find_clock_reading(|reading| {
+            reading.latest_at.is_some_and(|latest_at| latest_at + MAX_RETRY_READING_AGE > called_at)
+        })
+        .await
+    }
+
+    async fn find_clock_reading(
+        &self,
+        is_recent: impl Fn(&ClockReading) -> bool,
+    ) -> Result<ClockReading, ApiError> {
+        let get_recent_reading = &|| self.verifier.get_clock_reading().filter(&is_recent);
         if let Some(reading) = get_recent_reading() {
             return Ok(reading);
         }
         let call = self.caller.call(None, |server| async move {
-            self.verifier.refresh_network_info(&server).await?;
+            self.verifier
+                .refresh_unless_changed(&server, || get_recent_reading().is_some())
+                .await?;
             let message =
                 "the checkpoint time is unknown: the aggregator did not answer the server";
             get_recent_reading().ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))

@@ -99,7 +99,9 @@ impl Client {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<OperationReceipt, ApiError> {
-        let signed = wallet.sign_action(self, chain, transfer_id, action).await?;
+        wallet.check_unless_executed(self, chain, transfer_id, &action).await?;
+        // The renewal covers another client's later time, so a cached checkpoint suffices.
+        let signed = wallet.sign_unchecked(self, chain, transfer_id, action).await?;
         self.submit_with_renewal(wallet, signed).await
     }
 

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
+use buttonwood_messages::health::NetworkProblem;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, EpochTransfers, Hash, Height, RegistryVersion, TransferKind};
+use buttonwood_protocol::{
+    ChainId, EpochHeader, EpochTransfers, Hash, Height, RegistryVersion, TransferKind,
+};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::task::JoinError;
@@ -84,17 +87,27 @@ impl Client {
     /// A failed read decides nothing: the next heartbeat repeats it.
     async fn check_cursor(&self, cursor: Cursor) -> Result<(), Failure> {
         let Some(hash) = cursor.previous_hash else { return Ok(()) };
-        let policy = RetryPolicy::from_deadline(CURSOR_CHECK_TIMEOUT);
-        let latest = self.with_retry_policy(policy).get_certificate(cursor.chain, None).await;
-        let is_discarded = latest.is_ok_and(|latest| {
-            match latest.header.height.next().cmp(&cursor.next_height) {
+        let is_discarded = self.fetch_latest_header(cursor.chain).await.is_some_and(|latest| {
+            match latest.height.next().cmp(&cursor.next_height) {
                 // Each recovery retires a key. Without one, a lower certificate is merely outdated.
                 Ordering::Less => self.get_registry().get_aggregator_key().1 > RegistryVersion(0),
-                Ordering::Equal => latest.header.compute_hash() != hash,
+                Ordering::Equal => latest.compute_hash() != hash,
                 Ordering::Greater => false,
             }
         });
         if is_discarded { Err(cursor.report_discarded_epoch()) } else { Ok(()) }
+    }
+
+    async fn fetch_latest_header(&self, chain: ChainId) -> Option<EpochHeader> {
+        let client = self.with_retry_policy(RetryPolicy::from_deadline(CURSOR_CHECK_TIMEOUT));
+        if let Ok(certificate) = client.get_certificate(chain, None).await {
+            return Some(certificate.header.clone());
+        }
+        let status = client.get_network_status().await.ok()?;
+        // A restored aggregator shows the cut before the operator has accepted the loss.
+        let is_running = !status.problems.iter().any(NetworkProblem::stops_checkpoints);
+        let mut headers = status.chains.into_iter().map(|status| status.header);
+        headers.find(|header| is_running && header.chain == chain)
     }
 
     async fn verify_epochs(

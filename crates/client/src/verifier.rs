@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use buttonwood_api::{NetworkInfo, proto};
 use buttonwood_messages::ErrorCode;
-use buttonwood_protocol::{
-    CheckpointCache, Genesis, NetworkId, OperationReceipt, Registry, RegistryVersion,
-};
+use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, OperationReceipt, Registry};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -46,6 +44,8 @@ struct Refresh {
 pub(crate) struct ClockReading {
     pub time_ms: u64,
     pub read_at: Instant,
+    /// No server has shown a later checkpoint before this moment.
+    pub latest_at: Option<Instant>,
 }
 
 impl ClockReading {
@@ -127,10 +127,29 @@ impl Verifier {
             check(&registry, &self.cache).map_err(|cause| self.classify_failure(cause, check))?;
             let (time_ms, mut clock) = (signed.checkpoint.time_ms, self.clock.lock());
             if clock.is_none_or(|known| known.time_ms <= time_ms) {
-                *clock = Some(ClockReading { time_ms, read_at: Instant::now() });
+                let latest_at = clock.and_then(|known| known.latest_at);
+                *clock = Some(ClockReading { time_ms, read_at: Instant::now(), latest_at });
             }
         }
         Ok(())
+    }
+
+    /// Records that the accepted `info` answers a request that started at `requested_at`.
+    pub fn confirm_clock_reading(&self, info: &NetworkInfo, requested_at: Instant) {
+        if let (Some(signed), Some(reading)) = (&info.checkpoint, &mut *self.clock.lock())
+            && reading.time_ms >= signed.checkpoint.time_ms
+        {
+            reading.latest_at = reading.latest_at.max(Some(requested_at));
+        }
+    }
+
+    /// Fetches the network information from `server`, and accepts it.
+    pub async fn load_network_info(&self, server: &Server) -> Result<NetworkInfo, Failure> {
+        let requested_at = Instant::now();
+        let info = fetch_network_info(server).await?;
+        self.accept_network_info(&info)?;
+        self.confirm_clock_reading(&info, requested_at);
+        Ok(info)
     }
 
     /// Runs `check`. A failure may be due to a registry version or key rotation that is not known
@@ -148,8 +167,8 @@ impl Verifier {
                 result => return result.map_err(|cause| self.classify_failure(cause, check)),
             }
             // Boxed, because this rare path would otherwise enlarge every call's future.
-            is_latest =
-                Box::pin(self.refresh_unless_changed(server, Some(registry.get_version()))).await?;
+            let has_changed = || registry.get_version() < self.get_registry().get_version();
+            is_latest = Box::pin(self.refresh_unless_changed(server, has_changed)).await?;
         }
     }
 
@@ -173,15 +192,15 @@ impl Verifier {
 
     /// Concurrent callers share a fetch that started after they called.
     pub async fn refresh_network_info(&self, server: &Server) -> Result<(), Failure> {
-        self.refresh_unless_changed(server, None).await.map(drop)
+        self.refresh_unless_changed(server, || false).await.map(drop)
     }
 
-    /// Returns `false` without a fetch if the one in flight has replaced `checked_version`. Every
+    /// Returns `false` without a fetch if `has_changed` holds after the one in flight. Every
     /// response fails its check when the registry changes, and would otherwise wait for the next fetch.
-    async fn refresh_unless_changed(
+    pub async fn refresh_unless_changed(
         &self,
         server: &Server,
-        checked_version: Option<RegistryVersion>,
+        has_changed: impl Fn() -> bool,
     ) -> Result<bool, Failure> {
         let called_at = Instant::now();
         let mut last_refresh = self.last_refresh.lock().await;
@@ -189,14 +208,14 @@ impl Verifier {
             if has_succeeded && started_at > called_at {
                 return Ok(true);
             }
-            if checked_version.is_some_and(|version| version < self.get_registry().get_version()) {
+            if has_changed() {
                 return Ok(false);
             }
             sleep_until(started_at + MIN_REFRESH_INTERVAL).await;
         }
         let refresh =
             last_refresh.insert(Refresh { started_at: Instant::now(), has_succeeded: false });
-        self.accept_network_info(&fetch_network_info(server).await?)?;
+        self.load_network_info(server).await?;
         refresh.has_succeeded = true;
         Ok(true)
     }

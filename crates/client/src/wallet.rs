@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
-    Action, Address, ChainId, NetworkId, Operation, Output, SecretKey, SignedOperation, TransferId,
+    Action, Address, ChainId, NetworkId, Operation, SecretKey, SignedOperation, TransferId,
 };
 use foldhash::HashMap;
 use tokio::time::sleep;
@@ -54,10 +54,16 @@ impl Client {
     }
 
     /// Returns the time until which a new signing of `transfer_id` is valid:
-    /// [`DEFAULT_OPERATION_LIFETIME`] after a checkpoint that was read within a minute, and strictly
-    /// later than this client's last choice.
+    /// [`DEFAULT_OPERATION_LIFETIME`] after the latest checkpoint. It is strictly later than this
+    /// client's last choice, and not earlier than another client's first choice of over 1 s ago.
     /// A chain's refusal covers every signing of the id up to the refused one's time.
     pub async fn choose_valid_until_ms(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
+        self.read_latest_clock().await?;
+        self.choose_from_cached_clock(transfer_id).await
+    }
+
+    /// Uses a checkpoint that was read within a minute.
+    async fn choose_from_cached_clock(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
         // With the time since that checkpoint added, a later process could choose an earlier time.
         let lifetime_ms = DEFAULT_OPERATION_LIFETIME.as_millis() as u64;
         let default_ms = self.read_clock().await?.time_ms.saturating_add(lifetime_ms);
@@ -106,9 +112,8 @@ impl Wallet {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
-        if let Action::Withdraw { outputs } = &action {
-            self.check_unless_executed(client, chain, transfer_id, outputs).await?;
-        }
+        self.check_unless_executed(client, chain, transfer_id, &action).await?;
+        client.read_latest_clock().await.map_err(mark_undecided)?;
         self.sign_unchecked(client, chain, transfer_id, action).await
     }
 
@@ -133,18 +138,19 @@ impl Wallet {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
-        let valid_until_ms = client.choose_valid_until_ms(transfer_id).await?;
+        let valid_until_ms = client.choose_from_cached_clock(transfer_id).await?;
         let operation = Operation { chain, transfer_id, valid_until_ms, action };
         Ok(self.sign_operation(client.get_network_id(), operation))
     }
 
-    async fn check_unless_executed(
+    pub(crate) async fn check_unless_executed(
         &self,
         client: &Client,
         source: ChainId,
         transfer_id: TransferId,
-        outputs: &[Output],
+        action: &Action,
     ) -> Result<(), ApiError> {
+        let Action::Withdraw { outputs } = action else { return Ok(()) };
         // Only the source is asked, so no destination can influence the result.
         let fetch_receipt = || Box::pin(client.get_receipt(source, self.address, transfer_id));
         let delayed_receipt = async {

@@ -1,5 +1,6 @@
 // The client of one pinned network. Its calls retry, fail over and verify.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { readAmount } from "./amount.js";
 import {
@@ -19,6 +20,7 @@ import {
 } from "./error.js";
 import * as listings from "./listings.js";
 import { WaitingFor } from "./proto.js";
+import { hashExit } from "./protocol/hashes.js";
 import {
   type ClaimReceipt,
   type EpochTransfers,
@@ -46,7 +48,7 @@ import { SigningTimes } from "./signing-times.js";
 import { type TransferQuery, type TransferStatus, verifyTransferStatus } from "./status.js";
 import { type EpochDeposits, EpochReader, type SubscribeOptions } from "./streams.js";
 import { SubmitQueue } from "./submit-queue.js";
-import { Verifier } from "./verifier.js";
+import { readLocalTime, Verifier } from "./verifier.js";
 import {
   decodeSignedOperation,
   encodeSignedOperation,
@@ -104,13 +106,14 @@ export class Client {
     const { networkId, fetch } = options;
     const caller = new Caller(options, hex.encode(parseHex("networkId", networkId, 32)));
     return caller.call(async (service, signal) => {
+      const requestedAt = readLocalTime();
       const info = await service.getNetworkInfo({}, { signal }).catch((error: unknown) => {
         // Connect wraps what `options.fetch` throws for another network's certificate.
         const cause = error instanceof Error ? error.cause : undefined;
         throw cause instanceof ButtonwoodError && cause.code === "WRONG_NETWORK" ? cause : error;
       });
       const verifier = new Verifier(new Registry(networkId, info.encodedGenesis));
-      verifier.acceptNetworkInfo(info);
+      verifier.acceptNetworkInfo(info, requestedAt);
       fetch?.followRegistry?.(verifier.registry);
       return new Client(caller, verifier);
     }, options);
@@ -172,9 +175,14 @@ export class Client {
       const reason = `${refusal.reason}; an earlier signing of this transferId may still execute`;
       throw new ButtonwoodError(refusal.code, reason, { retriable: true });
     }
+    // Another client may have signed a given id, and a refusal covers only earlier times.
+    const retriedAt = options.transferId === undefined ? undefined : readLocalTime();
     const timeMs =
-      this.#verifier.estimateTimeMs() ??
-      (await this.#caller.call((service) => this.#verifier.fetchTimeMs(service), options));
+      this.#verifier.findTimeMs(retriedAt) ??
+      (await this.#caller.call(
+        (service) => this.#verifier.fetchTimeMs(service, retriedAt),
+        options,
+      ));
     // With the time since the checkpoint added, a later process could choose an earlier time.
     const checkpointTimeMs =
       lifetimeMs >= DEFAULT_LIFETIME_MS ? this.#verifier.getCheckpointTimeMs() : undefined;
@@ -321,9 +329,11 @@ export class Client {
       },
       (registry, response) => {
         const { outputs } = verifyTransferStatus(registry, query, response);
-        return exits.map(({ position }, index) => {
+        return exits.map((exit, index) => {
           const credit = outputs[index]?.receipt;
-          checkProof(credit?.exit.position === position, `output ${index} has no claim receipt`);
+          checkProof(credit !== undefined, `output ${index} has no claim receipt`);
+          const reason = `output ${index} is another exit; a recovery may have voided the receipt`;
+          checkProof(equalBytes(hashExit(credit.exit), hashExit(exit)), reason);
           return credit;
         });
       },
@@ -447,6 +457,14 @@ export class Client {
     options?: CallOptions,
   ): Promise<Certificate> {
     checkBigint("height", height ?? 0n);
+    // A paused chain would wait for the certificate of an epoch that the aggregator refuses.
+    if (height === undefined && this.registry.isChainPaused(chain)) {
+      const header = await this.#caller.call(
+        (service, signal) => this.#verifier.fetchCertifiedHeader(service, chain, { signal }),
+        options,
+      );
+      if (header && header.height > 0n) height = header.height;
+    }
     return this.#callVerified(
       (service, signal) => service.getCertificate({ chain, height }, { signal }),
       (registry, { encoded }) => {

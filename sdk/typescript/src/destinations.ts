@@ -5,7 +5,7 @@ import { ButtonwoodError, createUnavailableError, requireSdkError } from "./erro
 import type { ClaimPolicyResponse } from "./proto.js";
 import type { Action } from "./protocol/schema.js";
 import { normalizeToken } from "./protocol/values.js";
-import type { Verifier } from "./verifier.js";
+import { readLocalTime, type Verifier } from "./verifier.js";
 
 /** How long a policy that was read may accept outputs. Only a new read refuses one. */
 const MAX_POLICY_AGE_MS = 10_000;
@@ -83,8 +83,9 @@ export class DestinationChecker {
   /** Accepts only a server that has reached the aggregator. */
   fetchLatestRegistry(options: CallOptions): Promise<void> {
     return this.#caller.call(async (service, signal) => {
+      const requestedAt = readLocalTime();
       const info = await service.getNetworkInfo({}, { signal });
-      this.#verifier.acceptNetworkInfo(info);
+      this.#verifier.acceptNetworkInfo(info, requestedAt);
       if (info.encodedCheckpoint.length > 0) return;
       throw createUnavailableError("cannot ask the aggregator for the latest registry");
     }, options);

@@ -141,8 +141,9 @@ export class EpochReader {
     { chain, signal }: SubscribeOptions,
   ): Promise<void> {
     if (!hash) return;
+    const options = { timeoutMs: CURSOR_CHECK_TIMEOUT_MS, ...(signal && { signal }) };
     const latest = await service
-      .getCertificate({ chain }, { timeoutMs: CURSOR_CHECK_TIMEOUT_MS, ...(signal && { signal }) })
+      .getCertificate({ chain }, options)
       .then(({ encoded }) =>
         this.#verifier.verify(service, (registry) => {
           const certificate = decodeValue(certificateCoder, encoded);
@@ -150,6 +151,7 @@ export class EpochReader {
           return certificate.header;
         }),
       )
+      .catch(() => this.#verifier.fetchCertifiedHeader(service, chain, options))
       .catch(() => undefined);
     if (latest?.chain !== chain || latest.height > height) return;
     // Each recovery retires a key. Without one, a lower certificate is merely outdated.

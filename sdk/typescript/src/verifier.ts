@@ -4,19 +4,43 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { ATTEMPT_TIMEOUT_MS, type Service } from "./caller.js";
 import { checkProof, createUnavailableError } from "./error.js";
 import type { GetNetworkInfoResponse } from "./proto.js";
+import { Domain, hashHeader, hashLeaf } from "./protocol/hashes.js";
+import { computeRoot } from "./protocol/merkle.js";
 import type { Registry } from "./protocol/registry.js";
-import { signedCheckpointCoder } from "./protocol/schema.js";
+import { type EpochHeader, headerCoder, signedCheckpointCoder } from "./protocol/schema.js";
 import { decodeValue } from "./protocol/values.js";
 
 /** Bounds the drift of the estimated checkpoint time. */
 const MAX_CLOCK_READING_AGE_MS = 60_000;
+/**
+ * A transfer id that another client may have signed is signed from a checkpoint that was the latest
+ * this recently. A gateway answers sequential reads 100 ms apart, so signings must share them.
+ */
+const MAX_RETRY_READING_AGE_MS = 1000;
 /** A reading lags by up to the longest interval between idle checkpoints. */
 const MAX_CLOCK_LAG_MS = 5000n;
+const STOPPING_PROBLEMS = ["aggregator_halted", "aggregator_restored", "checkpoints_stopped"];
+
+export interface LocalTime {
+  monotonicMs: number;
+  wallMs: number;
+}
+
+export function readLocalTime(): LocalTime {
+  return { monotonicMs: performance.now(), wallMs: Date.now() };
+}
+
+/** The monotonic clock stops while a device sleeps, so the wall clock also counts. */
+function measureIntervalMs(start: LocalTime, end: LocalTime): number {
+  return Math.max(end.monotonicMs - start.monotonicMs, end.wallMs - start.wallMs);
+}
 
 export class Verifier {
   readonly registry: Registry;
   /** The latest checkpoint's time, with the local monotonic and wall clocks when it was read. */
-  #clock: { timeMs: bigint; monotonicMs: number; wallMs: number } | undefined;
+  #clock: ({ timeMs: bigint } & LocalTime) | undefined;
+  /** No server had shown a later checkpoint than that of `#clock` before this moment. */
+  #latestAt: LocalTime | undefined;
   /** The fetches in flight, which concurrent callers share. */
   readonly #refreshes = new Map<Service, Promise<void>>();
 
@@ -24,7 +48,8 @@ export class Verifier {
     this.registry = registry;
   }
 
-  acceptNetworkInfo(info: GetNetworkInfoResponse): void {
+  /** `info` answers a request that started at `requestedAt`. */
+  acceptNetworkInfo(info: GetNetworkInfoResponse, requestedAt: LocalTime): void {
     checkProof(
       equalBytes(info.encodedGenesis, this.registry.encodedGenesis),
       `the server is not in network ${this.registry.networkId}`,
@@ -35,17 +60,19 @@ export class Verifier {
     this.registry.verifyCheckpoint(signed, []);
     const { timeMs } = signed.checkpoint;
     if (timeMs >= (this.#clock?.timeMs ?? 0n)) {
-      this.#clock = { timeMs, monotonicMs: performance.now(), wallMs: Date.now() };
+      this.#clock = { timeMs, ...readLocalTime() };
     }
+    if (requestedAt.monotonicMs >= (this.#latestAt?.monotonicMs ?? 0)) this.#latestAt = requestedAt;
   }
 
   refreshNetworkInfo(service: Service): Promise<void> {
     let refresh = this.#refreshes.get(service);
     if (!refresh) {
+      const requestedAt = readLocalTime();
       refresh = service
         .getNetworkInfo({}, { timeoutMs: ATTEMPT_TIMEOUT_MS })
         .then((info) => {
-          this.acceptNetworkInfo(info);
+          this.acceptNetworkInfo(info, requestedAt);
         })
         .finally(() => this.#refreshes.delete(service));
       this.#refreshes.set(service, refresh);
@@ -66,13 +93,39 @@ export class Verifier {
     }
   }
 
+  /**
+   * Returns the latest certified header of `chain` from the aggregator, which also knows that of a
+   * paused chain. Returns `undefined` while it issues no checkpoints: a restored one shows the cut
+   * before the operator has accepted the loss.
+   */
+  async fetchCertifiedHeader(
+    service: Service,
+    chain: number,
+    options: Parameters<Service["getNetworkStatus"]>[1],
+  ): Promise<EpochHeader | undefined> {
+    const status = await service.getNetworkStatus({}, options);
+    if (status.problems.some(({ kind }) => STOPPING_PROBLEMS.includes(kind))) return undefined;
+    const signed = decodeValue(signedCheckpointCoder, status.encodedCheckpoint);
+    const headers = status.chains.map(({ encodedHeader }) =>
+      decodeValue(headerCoder, encodedHeader),
+    );
+    const leaves = headers.map((header) => hashLeaf(Domain.networkHeader, hashHeader(header)));
+    checkProof(
+      equalBytes(computeRoot(leaves), signed.checkpoint.networkRoot),
+      "the headers do not match networkRoot",
+    );
+    await this.verify(service, (registry) => {
+      registry.verifyCheckpoint(signed, []);
+    });
+    return headers[chain];
+  }
+
   /** Returns `undefined` if the last reading is missing or too old. */
   estimateTimeMs(): bigint | undefined {
     if (!this.#clock) return undefined;
     const elapsedMs = performance.now() - this.#clock.monotonicMs;
-    // The monotonic clock stops while a device sleeps, so the wall clock can also expire a reading.
-    const ageMs = Math.max(elapsedMs, Date.now() - this.#clock.wallMs);
-    if (ageMs > MAX_CLOCK_READING_AGE_MS) return undefined;
+    if (measureIntervalMs(this.#clock, readLocalTime()) > MAX_CLOCK_READING_AGE_MS)
+      return undefined;
     return this.#clock.timeMs + BigInt(Math.floor(elapsedMs));
   }
 
@@ -83,6 +136,7 @@ export class Verifier {
 
   discardClockReading(): void {
     this.#clock = undefined;
+    this.#latestAt = undefined;
   }
 
   /** Discards the reading if the verified `timeMs` shows that checkpoint time has stepped forward. */
@@ -90,9 +144,22 @@ export class Verifier {
     if (timeMs > (this.estimateTimeMs() ?? timeMs) + MAX_CLOCK_LAG_MS) this.discardClockReading();
   }
 
-  async fetchTimeMs(service: Service): Promise<bigint> {
-    await this.refreshNetworkInfo(service);
-    const timeMs = this.estimateTimeMs();
+  /**
+   * With `retriedAt`, also returns `undefined` if another client may have read a later checkpoint
+   * over 1 s before that moment.
+   */
+  findTimeMs(retriedAt?: LocalTime): bigint | undefined {
+    const isRecent =
+      !retriedAt ||
+      (this.#latestAt && measureIntervalMs(this.#latestAt, retriedAt) < MAX_RETRY_READING_AGE_MS);
+    return isRecent ? this.estimateTimeMs() : undefined;
+  }
+
+  async fetchTimeMs(service: Service, retriedAt?: LocalTime): Promise<bigint> {
+    // A fetch in flight may have started too early.
+    await this.#refreshes.get(service);
+    if (this.findTimeMs(retriedAt) === undefined) await this.refreshNetworkInfo(service);
+    const timeMs = this.findTimeMs(retriedAt);
     if (timeMs !== undefined) return timeMs;
     throw createUnavailableError("the checkpoint time is unknown: the aggregator did not answer");
   }

@@ -309,6 +309,17 @@ test("clients that have read the same checkpoint sign an id with the same time",
   assert.equal(times[0], times[1]);
 });
 
+test("a running client signs a retry with no earlier time than another client", async () => {
+  const [transferId, payment] = [generateTransferId(), buildTransfer(alice.address, 1n)];
+  const retryingClient = await Client.connect(devnet);
+  await executeAction(payment);
+  const first = await (await Client.connect(devnet)).signAction(alice, 0, payment, { transferId });
+  // This is the documented minimum between the signings.
+  await new Promise((resolve) => setTimeout(resolve, 1000));
+  const retry = await retryingClient.signAction(alice, 0, payment, { transferId });
+  assert.ok(retry.operation.validUntilMs >= first.operation.validUntilMs);
+});
+
 test("an operation for an unknown chain fails at once, but not for good", async () => {
   const strict = await Client.connect({ ...devnet, onRetry: (error) => assert.fail(error) });
   const signed = await strict.signAction(alice, 99, buildTransfer(alice.address, 1n));
@@ -458,6 +469,17 @@ test("a valid receipt of another operation is refused", async (context) => {
       message: /not for the operation/,
     });
   }
+});
+
+test("another payment's credit at an exit's position does not settle it", async (context) => {
+  const { receipt } = await executeAction(buildWithdrawal(await generateAddress(), [5n]));
+  await client.waitForSettlement(receipt);
+  const exits = receipt.exits.map((exit) => ({
+    ...exit,
+    payment: { ...exit.payment, amount: 6n },
+  }));
+  const proxied = await connectThroughProxy(context, () => ({}));
+  await assert.rejects(proxied.waitForSettlement({ ...receipt, exits }), { retriable: true });
 });
 
 test("a settled status without its receipts is refused", async (context) => {

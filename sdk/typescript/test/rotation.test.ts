@@ -9,6 +9,7 @@ import {
   createProxyHandler,
   generateAddress,
   readAliceSecretKey,
+  refuseCall,
   requireReceipts,
   startServer,
 } from "./support.js";
@@ -90,4 +91,23 @@ test("a stream stops if a key was retired and its last epoch is above the chain"
   const cursor = { chain: 1, fromHeight: 1_000_000_000n, previousHash: "00".repeat(32) };
   const epochs = client.subscribeDeposits({ ...cursor, signal: AbortSignal.timeout(60_000) });
   await assert.rejects(epochs.next(), { code: "HISTORY_CHANGED", retriable: false });
+});
+
+test("a paused chain has a latest certificate, and its stream checks the cursor", async (context) => {
+  await rotateKey("aggregator", "paused.key");
+  await devnet.runCommand("operator", "pause-chain", "1");
+  // The chain stops answering this once it has sealed its next epoch.
+  const handler = createProxyHandler(devnet, (upstream) => ({
+    getCertificate: (request) =>
+      request.height === undefined
+        ? refuseCall("CHAIN_STOPPED", true)
+        : upstream.getCertificate(request),
+  }));
+  const client = await Client.connect({ ...devnet, urls: [await startServer(context, handler)] });
+  const cursor = { chain: 1, previousHash: "00".repeat(32), signal: AbortSignal.timeout(60_000) };
+  const { height } = (await client.getCertificate(1)).header;
+  for (const fromHeight of [height + 1n, height + 100n]) {
+    const epochs = client.subscribeDeposits({ ...cursor, fromHeight });
+    await assert.rejects(epochs.next(), { code: "HISTORY_CHANGED", retriable: false });
+  }
 });

@@ -9,11 +9,13 @@ import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { startDevnet } from "@buttonwood/test-support/devnet";
 import { waitUntil } from "@buttonwood/test-support/wait";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hex } from "@scure/base";
+import { BurstLimiter } from "../src/burst-limiter.js";
 import { Caller } from "../src/caller.js";
 import { ErrorSchema } from "../src/generated/buttonwood/v1/types_pb.js";
 import { Client, Wallet } from "../src/index.js";
@@ -54,6 +56,9 @@ test("only a server of the pinned network is trusted, at its own address", async
   await assert.rejects(fetch(proxyUrl), /is of the node at/);
 });
 
+/** A gateway admits 1,000 connections for each client by default. */
+const BURST_SIZE = 400;
+
 test("concurrent calls share one certificate and stay within the connection limit", async (context) => {
   const client = await Client.connect({
     urls: [url.origin],
@@ -68,7 +73,22 @@ test("concurrent calls share one certificate and stay within the connection limi
   context.after(() => unsubscribe("undici:client:beforeConnect", countConnection));
   const wallet = await generateAddress();
   await Promise.all(Array.from({ length: 1200 }, () => client.getBalance(0, wallet, "0:0")));
-  assert.ok(connectionCount < 1000, `${connectionCount} connections`);
+  assert.ok(connectionCount <= BURST_SIZE, `${connectionCount} connections`);
+});
+
+test("a burst of unanswered calls grows by one burst size each second", async (context) => {
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const limiter = new BurstLimiter();
+  let sentCount = 0;
+  const sendRequest = () => new Promise<never>(() => sentCount++);
+  for (let index = 0; index < 3 * BURST_SIZE; index++) void limiter.runRequest(sendRequest);
+  const burstCounts = [];
+  for (const elapsedMs of [999, 1, 999, 1]) {
+    for (let tick = 0; tick < elapsedMs; tick++) context.mock.timers.tick(1);
+    await setImmediate();
+    burstCounts.push(sentCount / BURST_SIZE);
+  }
+  assert.deepEqual(burstCounts, [1, 2, 2, 3]);
 });
 
 for (const kind of ["open streams", "unanswered calls"]) {

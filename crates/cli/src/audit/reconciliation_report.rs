@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use buttonwood_audit::{
     AuditError, Reconciliation, RouteReport, SavedAudit, Verdict, list_saved_chains,
-    reconcile_chains,
+    reconcile_with_unstarted,
 };
 use buttonwood_client::ErrorCode;
 use buttonwood_protocol::{ChainId, Height, Registry, TokenId};
@@ -155,7 +155,10 @@ fn reconcile_run(
     unexported: &[ChainId],
     unfinished: &[(ChainId, Height)],
 ) -> Result<Reconciliation, AuditError> {
-    let mut result = reconcile_chains(audits)?;
+    let has_epoch =
+        |chain| unfinished.iter().any(|(other, height)| *other == chain && height.0 > 0);
+    let unstarted = unfinished.iter().map(|(chain, _)| *chain).filter(|chain| !has_epoch(*chain));
+    let mut result = reconcile_with_unstarted(audits, &Vec::from_iter(unstarted))?;
     for audit in audits {
         let header = &audit.get_summary().header;
         if unfinished

@@ -6,7 +6,7 @@ use buttonwood_protocol::{ChainId, GroupId};
 use serde_json::json;
 
 use crate::guards::kill_group;
-use crate::harness::{Network, Outcome, wait_until};
+use crate::harness::{Network, Outcome, TOKEN, wait_until};
 
 const NEW_EPOCH: &str = "token create --key alice.key --chain 1 --index 0 --amount 777base";
 
@@ -84,5 +84,29 @@ async fn a_state_without_a_closed_chains_last_epoch_is_incomplete() {
     let report = export_all(&network, "second").expect_json();
     for paths in [report["exports"][0]["file"].as_str().unwrap(), "first second"] {
         reconcile_exports(&network, paths).expect_error(8, "RECONCILIATION_INCOMPLETE", "chain 1");
+    }
+}
+
+#[tokio::test]
+async fn a_closed_member_without_an_epoch_needs_no_export() {
+    let network = Network::start().await;
+    let bob = network.bob.get_address();
+    // Nothing listens on these ports.
+    let replicas = [2, 3, 4].map(|index| format!("--replica 127.0.0.{index}:1,127.0.0.{index}:2"));
+    let request = format!("member request --token-authority {bob} {}", replicas.join(" "));
+    network.run(&request).expect_json();
+    let admission = "admit-chain member/request.toml --output-file admission.bin";
+    network.run(&format!("operator --deployment . {admission}")).expect_json();
+    let output = format!("--output 2,{bob},{TOKEN},7base");
+    network.run(&format!("transfer --key alice.key --chain 0 --manual {output}")).expect_json();
+    network.run("operator --deployment . close-chain 2").expect_json();
+    export_all(&network, "exports").expect_json();
+    let report = reconcile_exports(&network, "exports --credits-of 2").expect_json();
+    assert_eq!(report["credits"][0]["in_flight"], report["credits"][0]["exited"]);
+
+    // Without the export's record of that height, or with a higher one, the chain is missing.
+    fs::write(network.directory.path().join("exports/chain-2-to-5.pending"), "").unwrap();
+    for paths in ["exports", "exports/chain-0-from-1.export exports/chain-1-from-1.export"] {
+        reconcile_exports(&network, paths).expect_error(8, "RECONCILIATION_INCOMPLETE", "chain 2");
     }
 }

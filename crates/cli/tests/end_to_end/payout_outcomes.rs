@@ -1,5 +1,7 @@
 //! What a payout pays and reports beside other runs, and if a destination refuses or is down.
 
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::process::Stdio;
 
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutOptions, PayoutRow};
@@ -29,15 +31,24 @@ fn write_rows(network: &Network, destinations: &[u32]) {
 async fn results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id() {
     let network = start_slow_network().await;
     write_rows(&network, &[1; SLOW_ROW_COUNT]);
+    let run_dry = || network.run(&format!("{PAYOUT} a.csv --dry-run"));
+    assert_eq!(run_dry().expect_json()["unpaid_count"], SLOW_ROW_COUNT);
+    // A paying run holds this lock from before its first operation, when the chain has no marker.
+    let lock = File::open(network.directory.path().join(format!(".{RESULTS}.lock"))).unwrap();
+    lock.lock_shared().unwrap();
+    assert_eq!(run_dry().expect_json()["unknown_count"], SLOW_ROW_COUNT);
+    assert_eq!(read_column(&network, RESULTS, "status"), ["unknown"; SLOW_ROW_COUNT]);
+    lock.unlock().unwrap();
+
     let arguments = format!("{PAYOUT} a.csv --timeout-seconds 600 --url {}", network.get_url());
     let mut command = build_command(network.directory.path(), &arguments);
     let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     let balance = format!("balance --chain 1 {}", network.bob.get_address());
     wait_until("a row is credited", || network.run(&balance).stdout.contains("000\""));
-    let run_dry = || network.run(&format!("{PAYOUT} a.csv --dry-run"));
-    let outcome = run_dry();
+    let (outcome, is_locked) = (run_dry(), lock.try_lock().is_err());
     child.kill().unwrap();
     child.wait().unwrap();
+    assert!(is_locked);
     assert_eq!(outcome.expect_json()["unpaid_count"], 0);
     assert!(!read_column(&network, RESULTS, "status").contains(&"unpaid".to_owned()));
 
@@ -45,7 +56,15 @@ async fn results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id()
     let [statuses, ids] =
         ["status", "transfer_id"].map(|name| read_column(&network, RESULTS, name));
     let paid_count = statuses.iter().position(|status| status == "unknown").unwrap();
-    assert!(paid_count > 0 && ids[paid_count..].iter().all(String::is_empty));
+    assert!(paid_count > 0 && statuses[paid_count..].iter().all(|status| status == "unknown"));
+    assert!(ids[paid_count..].iter().all(String::is_empty));
+    // The quota makes each row a part of its own.
+    assert_eq!(BTreeSet::from_iter(&ids[..paid_count]).len(), paid_count);
+    for id in &ids[..paid_count] {
+        let sender = network.alice.get_address();
+        let receipt = network.client.get_receipt(ChainId(0), sender, id.parse().unwrap()).await;
+        assert_eq!(receipt.unwrap().unwrap().get_exits().len(), 1);
+    }
 }
 
 #[tokio::test]
@@ -107,6 +126,21 @@ async fn a_destination_that_is_down_or_closed_later_holds_only_its_own_rows() {
 }
 
 #[tokio::test]
+async fn a_started_payout_without_a_paid_row_pays_the_destinations_that_are_open() {
+    let network = start_three_chains().await;
+    write_rows(&network, &[1, 2]);
+    network.run(&format!("{PAYOUT} a.csv")).expect_json();
+    let funding = format!("transfer --key alice.key --chain 0 --to {}", network.bob.get_address());
+    network.run(&format!("{funding} --token {TOKEN} --amount 2000base")).expect_json();
+    // Bob's run of the same file was killed before its first row.
+    copy_guards_to_bob(&network, &list_guards(&network).await).await;
+    network.run("operator --deployment . close-chain 2").expect_json();
+    let outcome = network.run("transfer --key bob.key --chain 0 --file a.csv");
+    outcome.expect_error(4, "INVALID_DESTINATION", "closed");
+    assert_eq!(read_column(&network, RESULTS, "status"), ["settled", "unknown"]);
+}
+
+#[tokio::test]
 async fn an_unnamed_payout_resumes_by_name_after_its_first_token_is_spent() {
     let network = Network::start().await;
     let (bob, recipient) = (network.bob.get_address(), buttonwood_protocol::Address([7; 20]));
@@ -136,8 +170,10 @@ async fn a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute() {
     let funding = format!("transfer --key alice.key --chain 0 --to {}", network.bob.get_address());
     network.run(&format!("{funding} --token {TOKEN} --amount 1000base")).expect_json();
     let guards = list_guards(&network).await;
-    // Bob's run of the same file was killed before, or after, its last self-transfer.
-    for (guard_count, expected) in [(guards.len() - 1, "unpaid"), (guards.len(), "unknown")] {
+    // Bob's run of the same file was killed after its guards. That of release 0.2.0 has no marker.
+    for (guard_count, expected) in
+        [(0, "unpaid"), (guards.len() - 1, "unknown"), (guards.len(), "unknown")]
+    {
         copy_guards_to_bob(&network, &guards[..guard_count]).await;
         network.run("transfer --key bob.key --chain 0 --file a.csv --dry-run").expect_json();
         assert_eq!(read_column(&network, RESULTS, "status"), [expected]);

@@ -25,6 +25,9 @@ const PERIOD_MS: u64 = 120_000;
 const ROW_LIFETIME: Duration = Duration::from_secs(180);
 /// Far above a signing's lifetime plus the lag of a header's timestamp.
 const LOOKAHEAD_PERIOD_COUNT: u64 = 30;
+/// Release 0.2.0 executes no marker, and a recovery can void one. A run signs its next rows once an
+/// operation is certified, which is taken to be within a minute of that epoch's timestamp.
+const UNMARKED_SIGNING_LIFETIME_MS: u64 = DEFAULT_OPERATION_LIFETIME.as_millis() as u64 + 60_000;
 
 /// By period, the result of a run's one submission of that marker.
 pub(super) type MarkerResults = Mutex<BTreeMap<u64, Arc<OnceCell<Result<(), ApiError>>>>>;
@@ -60,12 +63,11 @@ impl Payout {
         Ok(self.wallet.sign_operation(client.get_network_id(), operation))
     }
 
-    /// If this returns `false`, each signing that was sent before the call is in a committed epoch,
-    /// or never executes.
-    pub(super) async fn may_have_valid_signings(&self) -> Result<bool, ApiError> {
+    /// Returns the timestamp of the source's latest certified epoch.
+    pub(super) async fn fetch_source_time_ms(&self) -> Result<u64, ApiError> {
         let Self { client, plan, .. } = self;
         // The latest epoch of a paused chain has no certificate.
-        let timestamp_ms = if client.is_chain_paused(plan.source) {
+        Ok(if client.is_chain_paused(plan.source) {
             let status = client.get_network_status().await?;
             let source = status.chains.get(plan.source.0 as usize).ok_or_else(|| {
                 Failure::from_invalid_response("the network's status lacks the source").error
@@ -73,10 +75,37 @@ impl Payout {
             source.header.timestamp_ms
         } else {
             client.get_certificate(plan.source, None).await?.header.timestamp_ms
-        };
+        })
+    }
+
+    /// If this returns `false`, each marked signing that was sent before the call is in an epoch up
+    /// to `timestamp_ms`, or never executes.
+    pub(super) async fn has_open_marker(&self, timestamp_ms: u64) -> Result<bool, ApiError> {
+        let plan = &self.plan;
         let (periods, token) = (list_open_periods(timestamp_ms), plan.payments[0].token);
         self.has_any_executed(periods.map(|it| plan.build_expiry_marker(it, token).0).collect())
             .await
+    }
+
+    /// Returns the timestamp of the last epoch that has paid a row. The rows have been looked up.
+    pub(super) async fn fetch_last_debit_time_ms(&self) -> Result<Option<u64>, ApiError> {
+        let Some(height) = self.outcomes.lock().iter().filter_map(|it| it.debit_height).max()
+        else {
+            return Ok(None);
+        };
+        let certificate = self.client.get_certificate(self.plan.source, Some(height)).await?;
+        Ok(Some(certificate.header.timestamp_ms))
+    }
+
+    /// Returns whether the payout's last operation, at `last_time_ms`, has no marker, and is so
+    /// recent at `source_time_ms` that its run's signings may be valid.
+    pub(super) async fn may_have_unmarked_signings(
+        &self,
+        last_time_ms: u64,
+        source_time_ms: u64,
+    ) -> Result<bool, ApiError> {
+        Ok(source_time_ms <= last_time_ms.saturating_add(UNMARKED_SIGNING_LIFETIME_MS)
+            && !self.has_open_marker(last_time_ms).await?)
     }
 }
 

@@ -8,7 +8,7 @@ use buttonwood_protocol::{
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::Payout;
-use super::plan::Batch;
+use super::plan::{Batch, MAX_BATCH_ROWS};
 
 pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 32;
 /// Of calls that each prove up to [`MAX_PROVEN_ITEMS`] on one chain.
@@ -90,8 +90,8 @@ impl Payout {
         Ok(())
     }
 
-    /// Records what earlier runs have paid.
-    pub(super) async fn look_up_batches(&self) -> Result<(), ApiError> {
+    /// Records what earlier runs have paid. `is_started` only selects the cheaper calls.
+    pub(super) async fn look_up_batches(&self, is_started: bool) -> Result<(), ApiError> {
         let (local, remote) = self.plan.partition_batches();
         let chunks = stream::iter(Vec::from_iter(
             local.chunks(MAX_PROVEN_ITEMS).map(|chunk| Ok(chunk.to_vec())),
@@ -101,10 +101,44 @@ impl Payout {
                 self.look_up_transfers(indexes)
             })
             .await?;
-        let indexes = stream::iter(remote).map(Ok);
-        indexes
-            .try_for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |index| self.look_up_withdrawal(index))
+        if is_started {
+            let indexes = stream::iter(remote.clone()).map(Ok);
+            indexes
+                .try_for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |index| {
+                    self.look_up_withdrawal(index)
+                })
+                .await?;
+        }
+        let chunks = remote.chunks(MAX_PROVEN_ITEMS / MAX_BATCH_ROWS);
+        stream::iter(Vec::from_iter(chunks.map(|chunk| Ok(chunk.to_vec()))))
+            .try_for_each_concurrent(MAX_CONCURRENT_PROOFS, |indexes| {
+                self.look_up_later_parts(indexes)
+            })
             .await
+    }
+
+    /// A recovery can void the guards and a batch's first parts, and a later part that was in flight
+    /// then executes without them. So each unpaid row may start a part.
+    async fn look_up_later_parts(&self, batch_indexes: Vec<usize>) -> Result<(), ApiError> {
+        let parts = Vec::from_iter(batch_indexes.into_iter().flat_map(|index| {
+            let batch = &self.plan.batches[index];
+            let start =
+                self.outcomes.find_unpaid_offsets(batch).map_or(batch.range.len(), |it| it.start);
+            (start..batch.range.len()).map(move |offset| (batch, offset))
+        }));
+        let ids = Vec::from_iter(parts.iter().map(|(batch, offset)| batch.derive_part_id(*offset)));
+        let items =
+            self.client.prove_operations(self.plan.source, self.wallet.get_address(), &ids).await?;
+        for ((batch, offset), item) in parts.into_iter().zip(items) {
+            if item.is_some() && self.look_up_part(batch, offset).await?.is_none() {
+                let message = format!(
+                    "transfer {} has a proof, but no receipt",
+                    batch.derive_part_id(offset)
+                );
+                return Err(ApiError::new(ErrorCode::InvalidResponse, message));
+            }
+        }
+        Ok(())
     }
 
     async fn look_up_withdrawal(&self, batch_index: usize) -> Result<(), ApiError> {

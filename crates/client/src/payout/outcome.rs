@@ -50,6 +50,8 @@ pub struct PaymentOutcome {
     pub error: Option<Box<ApiError>>,
     /// What the proof of its credit must hold.
     pub(super) exit_hash: Hash,
+    /// Of the source's epoch that debits it.
+    pub(super) debit_height: Option<Height>,
 }
 
 impl PaymentOutcome {
@@ -78,6 +80,7 @@ impl Outcomes {
                 credit_height: None,
                 error: None,
                 exit_hash: Hash::default(),
+                debit_height: None,
             })
         });
         Self(Mutex::new(outcomes.collect()))
@@ -91,9 +94,12 @@ impl Outcomes {
         self.lock().iter().filter(|outcome| is_match(outcome)).count()
     }
 
-    /// Returns the number of paid payments of `batch`. They are its first ones.
-    pub fn count_paid(&self, batch: &Batch) -> usize {
-        self.lock()[batch.range.clone()].iter().take_while(|outcome| outcome.is_paid()).count()
+    /// Returns the offsets in `batch` of its first consecutive unpaid payments. Only a recovery
+    /// leaves a paid one after them.
+    pub fn find_unpaid_offsets(&self, batch: &Batch) -> Option<Range<usize>> {
+        let outcomes = &self.lock()[batch.range.clone()];
+        let start = outcomes.iter().position(|outcome| !outcome.is_paid())?;
+        Some(start..start + outcomes[start..].iter().take_while(|it| !it.is_paid()).count())
     }
 
     /// Sets the status of the payments in `range` that are not known to be paid.
@@ -106,7 +112,7 @@ impl Outcomes {
     /// `batch` has executed at `height`. A local transfer has no `exits`.
     pub fn record_execution(&self, batch: &Batch, height: Height, exits: &[Exit]) {
         for (index, outcome) in self.lock()[batch.range.clone()].iter_mut().enumerate() {
-            outcome.transfer_id = batch.transfer_id;
+            (outcome.transfer_id, outcome.debit_height) = (batch.transfer_id, Some(height));
             (outcome.status, outcome.error) = (outcome.status.max(PaymentStatus::Sent), None);
             match exits.get(index) {
                 Some(exit) => {
@@ -125,7 +131,7 @@ impl Outcomes {
         let mut outcomes = self.lock();
         let remaining = outcomes[part.range.end..batch.range.end].iter_mut();
         remaining
-            .filter(|outcome| !outcome.is_paid())
+            .take_while(|outcome| !outcome.is_paid())
             .for_each(|outcome| outcome.transfer_id = next_id);
     }
 

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use buttonwood_input::{format_amount, format_token};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, ChainId, Output, TokenId};
+use buttonwood_protocol::{Amount, ChainId, Output, RegistryVersion, TokenId};
 use futures::channel::mpsc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::lookup::MAX_CONCURRENT_LOOKUPS;
+use super::outcome::Outcomes;
 use super::plan::{Batch, Guard, sum_payments};
 use super::{PaymentStatus, Payout, PayoutError};
 use crate::destinations::{Refusals, check_refusals};
@@ -29,6 +30,8 @@ pub struct PayoutRun<'a> {
     /// An error only on a paused chain, whose receipts are readable although its balances are not.
     balances: Result<BTreeMap<TokenId, Amount>, ApiError>,
     position_guards: Vec<Vec<Guard>>,
+    /// [`Payout::get_key_version`] before the look-up.
+    key_version: RegistryVersion,
 }
 
 fn list_destinations(refusals: &Refusals) -> BTreeSet<ChainId> {
@@ -44,6 +47,7 @@ impl Payout {
     }
 
     async fn fetch_run(&self) -> Result<PayoutRun<'_>, PayoutError> {
+        let key_version = self.get_key_version();
         // Read before the look-ups: an operation that is still in flight then cannot be both
         // debited here and counted as unpaid.
         let balances = match self.client.is_chain_paused(self.plan.source) {
@@ -53,13 +57,22 @@ impl Payout {
             }
             false => Ok(self.fetch_balances(&self.client).await?),
         };
-        let start_time_ms = self.check_name().await?;
-        let mut absent_status = PaymentStatus::Unpaid;
-        if start_time_ms.is_some() {
-            if self.may_have_valid_signings().await? {
-                absent_status = PaymentStatus::Unknown;
+        let guard_time_ms = self.check_name().await?;
+        let mut start_time_ms = guard_time_ms;
+        if start_time_ms.is_none() {
+            // A recovery may have voided the guards of paid rows.
+            self.look_up_batches(false).await?;
+            start_time_ms = self.fetch_last_debit_time_ms().await?;
+        }
+        let mut may_execute = false;
+        if let Some(start_time_ms) = start_time_ms {
+            let source_time_ms = self.fetch_source_time_ms().await?;
+            may_execute = self.has_open_marker(source_time_ms).await?;
+            self.look_up_batches(true).await?;
+            if !may_execute && self.outcomes.count_matching(|outcome| !outcome.is_paid()) > 0 {
+                let last_time_ms = self.fetch_last_debit_time_ms().await?.unwrap_or(start_time_ms);
+                may_execute = self.may_have_unmarked_signings(last_time_ms, source_time_ms).await?;
             }
-            self.look_up_batches().await?;
             self.look_up_credits().await;
         }
         self.outcomes
@@ -68,10 +81,24 @@ impl Payout {
             .for_each(|outcome| outcome.is_from_earlier_run = outcome.is_paid());
         let paid_row_count = self.outcomes.count_matching(|outcome| outcome.is_paid());
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
-        let position_guards =
-            if paid_row_count == 0 { self.check_position().await? } else { Vec::new() };
+        let has_position = paid_row_count > 0 && guard_time_ms.is_some();
+        let position_guards = if has_position { Vec::new() } else { self.check_position().await? };
+        let absent_status =
+            if may_execute { PaymentStatus::Unknown } else { PaymentStatus::Unpaid };
         self.outcomes.set_unpaid_status(0..self.plan.payments.len(), absent_status);
-        Ok(PayoutRun { start_time_ms, paid_row_count, payout: self, balances, position_guards })
+        Ok(PayoutRun {
+            start_time_ms,
+            paid_row_count,
+            payout: self,
+            balances,
+            position_guards,
+            key_version,
+        })
+    }
+
+    /// Returns the registry version that installed the aggregator's key. Each recovery changes it.
+    pub(super) fn get_key_version(&self) -> RegistryVersion {
+        self.client.get_registry().get_aggregator_key().1
     }
 
     async fn fetch_balances(&self, client: &Client) -> Result<BTreeMap<TokenId, Amount>, ApiError> {
@@ -99,14 +126,14 @@ impl PayoutRun<'_> {
     }
 
     /// Makes the checks with which paying starts, and returns the destinations whose rows must wait
-    /// while the others are paid: those that do not answer, or were closed after a row was paid.
+    /// while the others are paid: those that do not answer, or were closed after the payout started.
     pub async fn check_start(&self) -> Result<BTreeSet<ChainId>, ApiError> {
         let client = &self.payout.client;
         let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
         let stops_payout = |(destination, token), error: &ApiError| {
             let registry = client.get_registry();
             match registry.get_chain(destination).is_none_or(|record| record.is_closed) {
-                true => self.paid_row_count == 0,
+                true => self.start_time_ms.is_none(),
                 // A retriable error may stand for the refusal of a token that is not listed.
                 false => !error.is_retriable() || registry.get_token_listing(token).is_none(),
             }
@@ -183,20 +210,57 @@ impl PayoutRun<'_> {
     /// Pays the unpaid rows, and returns once the sender is debited for each. Once any run may have
     /// paid a row, every [`PayoutError::Api`] is retriable whatever its code.
     pub async fn pay(&self) -> Result<(), PayoutError> {
-        let deferred = self.prepare_payment().await?;
-        Ok(self.submit_rows(deferred, None).await.map_err(mark_undecided)?)
+        self.pay_until_current(false).await
     }
 
     /// Pays the unpaid rows, and returns once every row's credit is certified. It claims the exits
     /// that no relayer delivers. A row to a chain that runs other software stays
     /// [`PaymentStatus::Sent`].
     pub async fn pay_and_settle(&self) -> Result<(), PayoutError> {
+        self.pay_until_current(true).await
+    }
+
+    /// A recovery may void the guards and rows that a run has seen execute. So after a change of the
+    /// aggregator's key, this looks up everything again, and executes what is missing.
+    async fn pay_until_current(&self, should_settle: bool) -> Result<(), PayoutError> {
+        let payout = self.payout;
+        let (mut result, mut key_version) = (self.pay_once(should_settle).await, self.key_version);
+        while payout.get_key_version() != key_version {
+            let mut run = Box::pin(self.repeat_look_up()).await?;
+            if run.position_guards.is_empty() {
+                run.position_guards = self.position_guards.clone();
+            }
+            result =
+                Box::pin(run.pay_once(should_settle)).await.map_err(PayoutError::into_undecided);
+            key_version = run.key_version;
+        }
+        result
+    }
+
+    async fn repeat_look_up(&self) -> Result<Self, PayoutError> {
+        let Payout { plan, outcomes, .. } = self.payout;
+        let unknown = std::mem::take(&mut *Outcomes::new(plan).lock());
+        let earlier = std::mem::replace(&mut *outcomes.lock(), unknown);
+        let result = self.payout.look_up().await;
+        for (outcome, earlier) in outcomes.lock().iter_mut().zip(earlier) {
+            outcome.is_from_earlier_run &= earlier.is_from_earlier_run;
+        }
+        // This run's signings may be valid, although their marker is void.
+        outcomes.set_unpaid_status(0..plan.payments.len(), PaymentStatus::Unknown);
+        result
+    }
+
+    async fn pay_once(&self, should_settle: bool) -> Result<(), PayoutError> {
         let deferred = self.prepare_payment().await?;
+        if !should_settle {
+            return Ok(self.submit_rows(deferred, None).await.map_err(mark_undecided)?);
+        }
         // It holds each payment at most once.
         let (sender, receiver) = mpsc::unbounded();
         let sent_parts = stream::iter(self.payout.list_sent_parts()).chain(receiver);
         let submission = self.submit_rows(deferred, Some(sender));
-        let (submitted, settled) = tokio::join!(submission, self.payout.settle_parts(sent_parts));
+        let (submitted, settled) =
+            tokio::join!(submission, self.payout.settle_parts(self.key_version, sent_parts));
         Ok(submitted.and(settled).map_err(mark_undecided)?)
     }
 
@@ -206,12 +270,14 @@ impl PayoutRun<'_> {
         deferred: BTreeSet<ChainId>,
         sent_parts: Option<mpsc::UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        self.payout.submit_unpaid_batches(&deferred, sent_parts.clone()).await?;
+        self.payout.submit_unpaid_batches(self.key_version, &deferred, sent_parts.clone()).await?;
         if deferred.is_empty() {
             return Ok(());
         }
         let refusals = self.record_refusals(&self.payout.client).await;
-        self.payout.submit_unpaid_batches(&list_destinations(&refusals), sent_parts).await?;
+        self.payout
+            .submit_unpaid_batches(self.key_version, &list_destinations(&refusals), sent_parts)
+            .await?;
         check_refusals(refusals.values())
     }
 
@@ -226,6 +292,18 @@ impl PayoutRun<'_> {
             }
         }
         let Some(&Output { token, .. }) = self.list_unpaid_payments().first() else {
+            if !self.position_guards.is_empty() {
+                // A recovery has voided them. A wallet that has spent its balance cannot restore them.
+                match self
+                    .payout
+                    .execute_guards(&self.position_guards, plan.payments[0].token)
+                    .await
+                {
+                    Err(PayoutError::Api(error))
+                        if error.code == ErrorCode::InsufficientBalance => {}
+                    result => result.map_err(PayoutError::into_undecided)?,
+                }
+            }
             return Ok(BTreeSet::new());
         };
         let deferred = self.check_start().await?;

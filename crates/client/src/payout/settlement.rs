@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use buttonwood_messages::batch_receipts::MAX_PROVEN_ITEMS;
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::RegistryVersion;
 use futures::future::join_all;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -41,9 +42,11 @@ impl Payout {
     }
 
     /// Waits up to the client's deadline for each part's credits. A destination that times out is
-    /// not asked again, so it delays the others only once.
+    /// not asked again, so it delays the others only once. It stops waiting once the aggregator's key
+    /// of `key_version` is retired.
     pub(super) async fn settle_parts(
         &self,
+        key_version: RegistryVersion,
         parts: impl Stream<Item = Batch>,
     ) -> Result<(), ApiError> {
         let errors = &Mutex::new(BTreeMap::<_, ApiError>::new());
@@ -51,7 +54,7 @@ impl Payout {
             let earlier_error = errors.lock().get(&part.destination).cloned();
             if let Some(error) = earlier_error.filter(ApiError::is_retriable) {
                 self.outcomes.record_error(part.range, &error);
-            } else if let Err(error) = self.settle_part(&part).await {
+            } else if let Err(error) = self.settle_part(&part, key_version).await {
                 self.outcomes.record_error(part.range, &error);
                 errors.lock().insert(part.destination, error);
             }
@@ -65,10 +68,16 @@ impl Payout {
             .map_or(Ok(()), Err)
     }
 
-    async fn settle_part(&self, part: &Batch) -> Result<(), ApiError> {
+    async fn settle_part(
+        &self,
+        part: &Batch,
+        key_version: RegistryVersion,
+    ) -> Result<(), ApiError> {
         let (destination, timeout) = (part.destination, self.client.caller.policy.deadline);
         let (started_at, mut poll_count) = (Instant::now(), 0);
-        while self.confirm_credits(&self.client, part.range.clone()).await? > 0 {
+        while self.get_key_version() == key_version
+            && self.confirm_credits(&self.client, part.range.clone()).await? > 0
+        {
             poll_count += 1;
             if poll_count % POLLS_PER_STATUS == 0 {
                 self.claim_undelivered_exits(part).await?;

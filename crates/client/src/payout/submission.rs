@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Action, ChainId, OperationReceipt, TransferId};
+use buttonwood_protocol::{Action, ChainId, OperationReceipt, RegistryVersion, TransferId};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
@@ -45,9 +45,10 @@ impl Payout {
     }
 
     /// Passes each executed withdrawal to `sent_parts`. It starts no operation after the first error,
-    /// and waits for those in flight.
+    /// or once the aggregator's key of `key_version` is retired, and waits for those in flight.
     pub(super) async fn submit_unpaid_batches(
         &self,
+        key_version: RegistryVersion,
         skipped_destinations: &BTreeSet<ChainId>,
         sent_parts: Option<UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
@@ -56,11 +57,13 @@ impl Payout {
         let markers = &MarkerResults::default();
         let submit_batch = |index: usize| async move {
             let batch = &batches[index];
-            let mut offset = self.outcomes.count_paid(batch);
-            while offset < batch.range.len() && first_error.lock().is_none() {
-                match self.submit_part(batch, offset, exit_limit, markers).await {
+            while let Some(offsets) = self.outcomes.find_unpaid_offsets(batch)
+                && first_error.lock().is_none()
+                && self.get_key_version() == key_version
+            {
+                let max_row_count = exit_limit.min(offsets.len());
+                match self.submit_part(batch, offsets.start, max_row_count, markers).await {
                     Ok(part) => {
-                        offset += part.range.len();
                         if let Some(sender) = sent_parts
                             && part.destination != self.plan.source
                         {

@@ -91,10 +91,18 @@ async fn concurrent_operations_are_batched_within_limits_and_fail_alone() {
     let server = MockServer::start().await;
     let client = server.connect().await;
     let mut operations = Vec::new();
-    for index in 0..2_400 {
-        let outputs = vec![build_output(2, 1 + index); if index % 100 == 0 { 1_000 } else { 1 }];
-        operations.push(sign_withdrawal(&client, (index % 2) as u32, &outputs).await);
+    // One call can hold neither chain 0's operations nor chain 1's bytes.
+    for (source, operation_count, output_count) in
+        [(0, MAX_CALL_OPERATIONS + 1, 1), (1, 110, 1_000)]
+    {
+        for index in 0..operation_count {
+            let outputs = vec![build_output(2, 1 + index as u128); output_count];
+            operations.push(sign_withdrawal(&client, source, &outputs).await);
+        }
     }
+    let accepted_count = operations.len();
+    let large_operations = operations[MAX_CALL_OPERATIONS + 1..].to_vec();
+    assert!(measure_encoding(&large_operations) > buttonwood_api::limits::MAX_REQUEST_BYTES);
     let refused = [
         (0, vec![build_output(1, OVERDRAFT.0)], ErrorCode::InsufficientBalance),
         (0, vec![build_output(1, 0)], ErrorCode::InvalidAmount),
@@ -106,18 +114,19 @@ async fn concurrent_operations_are_batched_within_limits_and_fail_alone() {
         operations.push(sign_withdrawal(&client, *source, outputs).await);
     }
     let results = client.submit_batch(operations).await;
-    assert!(results[..2_400].iter().all(Result::is_ok));
-    let codes = results[2_400..].iter().map(|result| result.as_ref().unwrap_err().code);
+    assert!(results[..accepted_count].iter().all(Result::is_ok));
+    let codes = results[accepted_count..].iter().map(|result| result.as_ref().unwrap_err().code);
     assert!(codes.eq(refused.map(|case| case.2)));
     for error in results.iter().filter_map(|result| result.as_ref().err()) {
         // An unknown chain records nothing, and may be admitted later.
         assert_eq!(error.is_retriable(), error.code == ErrorCode::UnknownChain, "{error}");
     }
     let requests = &server.lock_state().requests;
-    assert!(requests.len() < 2_400);
+    assert!(requests.len() < accepted_count);
     for request in requests {
         let ChainRequest::SubmitOperations(call) = request else { panic!("{request:?}") };
-        assert!(call.operations.len() <= MAX_CALL_OPERATIONS);
+        // The SDK's limit on a message, which is below that of a call.
+        assert!(call.operations.len() <= 4_096);
         assert!(measure_encoding(call) <= buttonwood_api::limits::MAX_REQUEST_BYTES);
     }
 }

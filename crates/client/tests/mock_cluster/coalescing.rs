@@ -118,18 +118,38 @@ async fn gateway_refuses_the_excess_itself_once_a_chain_is_overloaded() {
 
 #[tokio::test]
 async fn later_calls_of_a_large_batch_never_overtake_an_undecided_one() {
+    const OPERATION_COUNT: usize = 2 * MAX_BATCH_OPERATIONS + 1;
     let server = MockServer::start().await;
-    let (client, mut request) = (server.connect().await, proto::SubmitBatchRequest::default());
-    for _ in 0..=MAX_BATCH_OPERATIONS {
-        let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
-        request.operations.push(proto::Operation::from(&signed));
+    let (client, mut operations) = (server.connect().await, Vec::new());
+    for _ in 0..OPERATION_COUNT {
+        operations.push(sign_withdrawal(&client, 0, &[build_output(2, 5)]).await);
     }
-    let config = ClientConfig::new(format!("http://{}", server.address).parse().unwrap());
-    let stub = proto::ButtonwoodClient::new(HttpClient::plaintext_http2_only(), config);
+    // Returns how many operations have a receipt. They and those that the chain got are a prefix.
+    let submit_batch = async |server: &MockServer, sent_count: usize| {
+        let config = ClientConfig::new(format!("http://{}", server.address).parse().unwrap());
+        let stub = proto::ButtonwoodClient::new(HttpClient::plaintext_http2_only(), config);
+        let request = proto::SubmitBatchRequest {
+            operations: operations.iter().map(proto::Operation::from).collect(),
+            ..Default::default()
+        };
+        let results = stub.submit_batch(request).await.unwrap().into_owned().results;
+        let receipt_count = results.iter().take_while(|result| result.receipt.is_set()).count();
+        assert_eq!(results.len(), OPERATION_COUNT);
+        assert!(results[receipt_count..].iter().all(|result| result.error.retriable == Some(true)));
+        let requests = std::mem::take(&mut server.lock_state().requests);
+        let [ChainRequest::SubmitOperations(call)] = &requests[..] else {
+            panic!("expected one call, got {}", requests.len());
+        };
+        assert!(call.operations == operations[..sent_count], "got {}", call.operations.len());
+        receipt_count
+    };
     server.rewrite_next_reply(|_| refuse_call(ErrorCode::Unavailable));
-    let results = stub.submit_batch(request.clone()).await.unwrap().into_owned().results;
-    assert_eq!(results[MAX_BATCH_OPERATIONS].error.retriable, Some(true));
-    let results = stub.submit_batch(request).await.unwrap().into_owned().results;
-    assert!(results[MAX_BATCH_OPERATIONS].receipt.is_set());
-    assert_eq!(list_call_sizes(&server), [MAX_BATCH_OPERATIONS + 1; 2]);
+    assert_eq!(submit_batch(&server, OPERATION_COUNT).await, 0);
+
+    // This limit refuses the second group of operations, and has room for the third.
+    let max_items_per_client = 5 * MAX_BATCH_OPERATIONS / 2;
+    let limited =
+        server.start_peer(GatewaySettings { max_items_per_client, ..Default::default() }).await;
+    assert_eq!(submit_batch(&limited, MAX_BATCH_OPERATIONS).await, MAX_BATCH_OPERATIONS);
+    assert_eq!(submit_batch(&server, OPERATION_COUNT).await, OPERATION_COUNT);
 }

@@ -518,7 +518,8 @@ async fn at_most_16_rejected_large_claims_of_a_client_reach_a_chain_in_a_second(
 #[tokio::test]
 async fn a_stream_stops_if_a_recovery_has_discarded_its_last_epoch() {
     let chain = ChainId(0);
-    for recovered_height in 1..=3 {
+    let cases = [(1, false), (2, false), (3, false), (1, true)];
+    for (recovered_height, is_paused) in cases {
         // Both have the same genesis, and each its own history.
         let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
         let client = lost.connect().await.with_urls(&[&lost.address, &recovered.address]).unwrap();
@@ -532,6 +533,11 @@ async fn a_stream_stops_if_a_recovery_has_discarded_its_last_epoch() {
         for _ in 0..recovered_height {
             recovered.lock_chains().certify_epoch(chain, Vec::new(), Vec::new());
         }
+        // A paused chain never answers for its latest certificate.
+        recovered.rewrite_replies(move |_, reply| match reply {
+            Ok(ChainReply::GetCertificate(_)) if is_paused => refuse_call(ChainStopped),
+            reply => reply,
+        });
         drop(lost);
         let resumed = client.subscribe_transfers(chain, TransferKind::Exits, Height(3));
         for mut stream in [resumed.with_previous_hash(stream.get_previous_hash()), stream] {
@@ -564,4 +570,27 @@ async fn a_later_client_signs_an_id_with_no_earlier_time() {
     tokio::time::sleep(Duration::from_millis(100)).await;
     let first_ms = first_client.choose_valid_until_ms(transfer_id).await.unwrap();
     assert!(server.connect().await.choose_valid_until_ms(transfer_id).await.unwrap() >= first_ms);
+}
+
+#[tokio::test]
+async fn a_running_client_signs_a_retry_with_no_earlier_time_than_another_client() {
+    let (server, transfer_id) = (MockServer::start().await, generate_transfer_id());
+    let retrying_client = server.connect().await;
+    server.lock_chains().network.checkpoints[0].time_ms += 8_000;
+    let first_ms = server.connect().await.choose_valid_until_ms(transfer_id).await.unwrap();
+    // This is the documented minimum between the signings.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let action = Action::Withdraw { outputs: vec![build_output(1, 5)] };
+    let retry = get_wallet().sign_action(&retrying_client, ChainId(0), transfer_id, action).await;
+    assert!(retry.unwrap().operation.valid_until_ms >= first_ms);
+}
+
+#[tokio::test]
+async fn another_payment_at_a_void_exits_position_does_not_settle_it() {
+    let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
+    let void_receipt = withdraw_once(&lost.connect().await, 0).await.unwrap();
+    let client = recovered.connect().await;
+    client.claim_output(&withdraw_once(&client, 0).await.unwrap(), 0).await.unwrap();
+    let error = client.wait_for_settlement(&void_receipt).await.unwrap_err();
+    assert!(error.is_retriable() && error.message.contains("recovery"), "{error}");
 }

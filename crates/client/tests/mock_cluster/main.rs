@@ -6,6 +6,7 @@ mod connections;
 mod failures;
 mod mock_chains;
 mod mock_server;
+mod payouts;
 mod prefetching;
 mod submitter;
 mod wire;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use buttonwood_client::messages::batch_receipts::ProvenItems;
 use buttonwood_client::messages::chain::*;
 use buttonwood_client::messages::listing::{BalancePage, CursorPage, HistoryPage};
 use buttonwood_client::protocol::testing::{TOKEN, TestNetwork};
@@ -40,6 +41,10 @@ impl MockChains {
 
     pub fn get_height(&self, chain: ChainId) -> Height {
         Height(self.epochs[&chain].len() as u64)
+    }
+
+    pub fn list_exits(&self, chain: ChainId) -> Vec<Exit> {
+        self.epochs[&chain].iter().flat_map(|epoch| epoch.executed.exits.clone()).collect()
     }
 
     pub fn certify_epoch(
@@ -124,6 +129,34 @@ impl MockChains {
         Ok(ChainReply::SubmitClaim(credits.cloned().map(Ok).collect()))
     }
 
+    fn prove_operations(&self, chain: ChainId, transfer_ids: &[TransferId]) -> ProvenItems {
+        let mut items = ProvenItems::default();
+        for (request_index, transfer_id) in (0..).zip(transfer_ids) {
+            let receipt =
+                self.epochs[&chain].iter().find_map(|Epoch { certificate, record, .. }| {
+                    let mut ids =
+                        record.operations.iter().map(|signed| signed.operation.transfer_id);
+                    let index = ids.position(|id| id == *transfer_id)?;
+                    let (batch, count) =
+                        (LedgerBatch::new(&record.operations), record.operations.len() as u32);
+                    Some(BatchReceipt {
+                        certificate: certificate.clone(),
+                        log: ReceiptLog::Operations {
+                            count,
+                            authorizations_hash: batch.authorizations_hash,
+                        },
+                        items: vec![(index as u32, batch.content_hashes[index])],
+                        proof: batch.operation_log.prove(&[index as u64]).unwrap(),
+                    })
+                });
+            match receipt {
+                Some(receipt) => items.receipts.push((vec![request_index], receipt)),
+                None => items.absent_indexes.push(request_index),
+            }
+        }
+        items
+    }
+
     pub fn answer_call(
         &mut self,
         chain: ChainId,
@@ -140,6 +173,16 @@ impl MockChains {
                 let certified_timestamp_ms = self.network.genesis.time_ms;
                 let unknown = OperationStatus::Unknown { certified_timestamp_ms };
                 ChainReply::GetOperation(receipt.map_or(unknown, OperationStatus::Certified))
+            }
+            ChainRequest::ProveOperations(call) => {
+                ChainReply::ProveOperations(self.prove_operations(chain, &call.transfer_ids))
+            }
+            ChainRequest::ProveCredits(call) => {
+                let is_credited =
+                    |position: &Position| self.credits.contains_key(&(call.source, *position));
+                assert!(!call.positions.iter().any(is_credited), "the mock chain proves no credit");
+                let absent_indexes = (0..call.positions.len() as u32).collect();
+                ChainReply::ProveCredits(ProvenItems { absent_indexes, receipts: Vec::new() })
             }
             ChainRequest::GetExitStatus(GetExitStatus { exit }) => {
                 let credit = self.credits.get(&(exit.source, exit.position)).cloned();

@@ -90,6 +90,15 @@ function createIncompleteWarning(errors) {
   return createWarning(`The search is incomplete: ${causes.join(", and ")}.${advice}`);
 }
 
+/** @param {Set<number>} sources */
+function createPartialSearchNote(sources) {
+  const chains = [...sources].sort((left, right) => left - right);
+  const subject = describeChains(chains, ["has", "have"]).join("");
+  return createNote(
+    `The list may be incomplete: ${subject} older transfers that were not searched. Enter a transfer's destination under “Another chain”.`,
+  );
+}
+
 /**
  * Shows the first items of a listing, and further ones on request. It searches again for as long as
  * a chain's items are missing, because even a closed chain may answer later.
@@ -108,21 +117,27 @@ export function createPagedView(
   signal,
   { fetchPage, render, emptyText, emptyAdvice, pageSize, waitsForItems, searchesChains },
 ) {
-  /** @typedef {{ items: Item[], errors: Map<number, ChainError>, pageToken: string }} Search */
+  /** @typedef {{ items: Item[], errors: Map<number, ChainError>, partialSources: Set<number>, pageToken: string }} Search */
   /** @type {() => Search} */
-  const startSearch = () => ({ items: [], errors: new Map(), pageToken: "" });
+  const startSearch = () => ({
+    items: [],
+    errors: new Map(),
+    partialSources: new Set(),
+    pageToken: "",
+  });
   let shown = startSearch();
   const content = createElement("div");
   const footer = createElement("div", { tabindex: "-1" });
 
   function showItems() {
-    const { items, errors, pageToken } = shown;
-    const isComplete = pageToken === "" && errors.size === 0;
+    const { items, errors, partialSources, pageToken } = shown;
+    const isComplete = pageToken === "" && errors.size === 0 && partialSources.size === 0;
     const emptyNote = createNote(isComplete ? emptyText : "Nothing found so far.");
     if (emptyAdvice) emptyNote.append(` ${emptyAdvice}`);
     patchChildren(content, [
       ...(items.length > 0 ? render(items) : [emptyNote]),
       ...(errors.size > 0 ? [createIncompleteWarning(errors)] : []),
+      ...(partialSources.size > 0 ? [createPartialSearchNote(partialSources)] : []),
       ...(searchesChains ? [createNote(SEARCH_SCOPE_NOTE)] : []),
     ]);
   }
@@ -132,6 +147,7 @@ export function createPagedView(
       const page = await fetchPage(search.pageToken);
       search.items.push(...page.items);
       for (const { chain, error } of page.unansweredChains ?? []) search.errors.set(chain, error);
+      for (const source of page.partiallySearchedSources ?? []) search.partialSources.add(source);
       search.pageToken = page.nextPageToken ?? "";
       if (search === shown) showItems();
       if (search.items.length >= itemCount || search.pageToken === "") return;

@@ -56,6 +56,8 @@ export interface ChainError {
 
 export interface Page {
   nextPageToken?: string;
+  /** Only in a page of `FindWallet`. */
+  partiallySearchedSources?: number[];
   unansweredChains?: { chain: number; error: ChainError }[];
 }
 

@@ -61,6 +61,22 @@ test("a malformed link names its wrong part", async (context) => {
   }
 });
 
+test("a wallet's page names the sources whose older exits were not searched", async (context) => {
+  const page = await openPage(context);
+  // A real source needs over 250,000 exits for this.
+  await page.route("**/FindWallet", (route) => {
+    const { pageToken } = route.request().postDataJSON() as { pageToken?: string };
+    const json = pageToken
+      ? { partiallySearchedSources: [1] }
+      : { partiallySearchedSources: [4], nextPageToken: "AA==" };
+    return route.fulfill({ json });
+  });
+  await submitSearch(page, await generateAddress());
+  const chains = findSection(page, "Chains with");
+  await waitForText(chains, "chains 1, 4 have older transfers that were not searched");
+  await waitForText(chains, "Nothing found so far");
+});
+
 test("a payout's markers are shown as changing no balance", async (context) => {
   const rows = `destination,to,token,amount\n0,${await generateAddress()},DEV0,3\n`;
   await writeFile(join(devnet.temporaryDirectory, "payout.csv"), rows);

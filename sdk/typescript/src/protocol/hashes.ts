@@ -25,6 +25,7 @@ export const Domain = {
   header: 0x13,
   checkpointHeader: 0x14,
   checkpoint: 0x15,
+  networkHeader: 0x16,
   retiredCheckpoint: 0x17,
   genesis: 0x18,
   registryUpdate: 0x19,

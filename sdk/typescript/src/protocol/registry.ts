@@ -111,6 +111,11 @@ export class Registry {
     return this.#tokens;
   }
 
+  /** Includes a closed chain. */
+  isChainPaused(chain: number): boolean {
+    return (this.#pauseCounts.get(chain) ?? 0) > 0;
+  }
+
   /** Whether the operator has closed `chain`, so that withdrawals to it are refused. */
   isChainClosed(chain: number): boolean {
     return (this.#pauseCounts.get(chain) ?? 0) > 1;

@@ -60,7 +60,7 @@ const stateFields = {
 };
 export const headerStateCoder = struct(stateFields);
 export const exitSummaryCoder = struct({ ...exitFields, stateHash: hashCoder });
-const headerCoder = struct({ ...exitFields, ...stateFields });
+export const headerCoder = struct({ ...exitFields, ...stateFields });
 export type EpochHeader = Decoded<typeof headerCoder>;
 
 export const checkpointCoder = struct({

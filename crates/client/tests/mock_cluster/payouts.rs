@@ -1,0 +1,131 @@
+//! Payouts as time passes, and across a recovery.
+
+use std::time::Duration;
+
+use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
+use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
+use buttonwood_client::protocol::*;
+use buttonwood_client::{Client, ErrorCode};
+
+use crate::mock_server::*;
+
+const SOURCE: ChainId = ChainId(0);
+const MINUTE: Duration = Duration::from_secs(60);
+
+async fn build_payout(server: &MockServer) -> Payout {
+    let rows = [1, 2].map(|destination| {
+        PayoutRow::from(Output { claim_mode: ClaimMode::Automatic, ..build_output(destination, 5) })
+    });
+    Payout::new(&server.connect().await, &get_wallet(), SOURCE, &rows, PayoutOptions::default())
+        .unwrap()
+}
+
+/// Returns the guards, the expiry marker and the first row of a run on another network.
+async fn record_operations() -> (Vec<SignedOperation>, SignedOperation, SignedOperation) {
+    let server = MockServer::start().await;
+    build_payout(&server).await.look_up().await.unwrap().pay().await.unwrap();
+    let requests = std::mem::take(&mut server.lock_state().requests);
+    let operations = requests.into_iter().flat_map(|request| match request {
+        ChainRequest::SubmitOperations(call) => call.operations,
+        _ => Vec::new(),
+    });
+    let (mut guards, mut rows): (Vec<_>, Vec<_>) =
+        operations.partition(|signed| signed.operation.get_outputs().is_empty());
+    rows.sort_by_key(|signed| signed.operation.get_outputs()[0].destination);
+    let marker = guards.pop().unwrap();
+    (guards, marker, rows.remove(0))
+}
+
+/// Certifies an epoch of `operations`, `delay` after the previous one.
+fn certify_after(server: &MockServer, delay: Duration, operations: Vec<SignedOperation>) {
+    let mut chains = server.lock_chains();
+    chains.network.genesis.time_ms += delay.as_millis() as u64;
+    chains.certify_epoch(SOURCE, Vec::new(), operations);
+}
+
+/// Returns the status of the second row after `delay`.
+async fn look_up_after(server: &MockServer, delay: Duration) -> PaymentStatus {
+    certify_after(server, delay, Vec::new());
+    let payout = build_payout(server).await;
+    payout.look_up().await.unwrap();
+    let outcomes = payout.list_outcomes();
+    assert_ne!(outcomes[0].transfer_id, outcomes[1].transfer_id);
+    outcomes[1].status
+}
+
+#[tokio::test]
+async fn a_row_is_unknown_until_the_period_of_its_marker_has_ended() {
+    let (server, (guards, marker, first_row)) =
+        (MockServer::start().await, record_operations().await);
+    certify_after(&server, Duration::ZERO, [guards, vec![marker, first_row]].concat());
+    assert_eq!(look_up_after(&server, 3 * MINUTE).await, PaymentStatus::Unknown);
+    assert_eq!(look_up_after(&server, 2 * MINUTE).await, PaymentStatus::Unpaid);
+}
+
+/// Release 0.2.0 executes no marker, and signs its rows for 5 minutes.
+#[tokio::test]
+async fn without_a_marker_a_row_is_unknown_for_a_lifetime_after_the_last_operation() {
+    let (server, (guards, _, first_row)) = (MockServer::start().await, record_operations().await);
+    for operations in [guards, vec![first_row]] {
+        certify_after(&server, Duration::ZERO, operations);
+        assert_eq!(look_up_after(&server, 5 * MINUTE).await, PaymentStatus::Unknown);
+        assert_eq!(look_up_after(&server, 2 * MINUTE).await, PaymentStatus::Unpaid);
+    }
+}
+
+/// Its rows pay the amounts 1 to 3 on chain 1, in one batch.
+fn build_named_payout(client: &Client, name: &str) -> Payout {
+    let rows = [1, 2, 3].map(|amount| PayoutRow::from(build_payment(amount)));
+    let options = PayoutOptions { name: name.parse().ok(), repeat_of: None };
+    Payout::new(client, &get_wallet(), SOURCE, &rows, options).unwrap()
+}
+
+fn build_payment(amount: u128) -> Output {
+    Output { claim_mode: ClaimMode::Automatic, ..build_output(1, amount) }
+}
+
+fn list_paid_amounts(server: &MockServer) -> Vec<u128> {
+    server.lock_chains().list_exits(SOURCE).iter().map(|exit| exit.payment.amount.0).collect()
+}
+
+#[tokio::test]
+async fn a_part_that_executed_after_a_recovery_is_found_without_its_guards_and_earlier_part() {
+    let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
+    let (wallet, lost_client, client) =
+        (get_wallet(), lost.connect().await, recovered.connect().await);
+    let payout = build_named_payout(&lost_client, "june");
+    let first_id = payout.list_outcomes()[0].transfer_id;
+    lost_client.withdraw(&wallet, SOURCE, first_id, vec![build_payment(1)]).await.unwrap();
+    payout.look_up().await.unwrap();
+    let second_id = payout.list_outcomes()[1].transfer_id;
+    client.withdraw(&wallet, SOURCE, second_id, vec![build_payment(2)]).await.unwrap();
+
+    let payout = build_named_payout(&client, "june");
+    let run = payout.look_up().await.unwrap();
+    let statuses = Vec::from_iter(payout.list_outcomes().iter().map(|outcome| outcome.status));
+    assert_eq!(statuses, [PaymentStatus::Unknown, PaymentStatus::Sent, PaymentStatus::Unknown]);
+    run.pay().await.unwrap();
+    assert_eq!(list_paid_amounts(&recovered), [2, 1, 3]);
+    let result = build_named_payout(&client, "july").look_up().await.map(drop);
+    assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_run_that_continues_across_a_recovery_executes_its_guards_again() {
+    let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
+    recovered.lock_chains().network.rotate_aggregator_key();
+    // The network is lost at the first row.
+    let mut is_lost = false;
+    lost.rewrite_replies(move |_, reply| {
+        is_lost |= matches!(&reply, Ok(ChainReply::SubmitOperations(results))
+            if results.iter().flatten().any(|receipt| !receipt.get_exits().is_empty()));
+        if is_lost { refuse_call(ErrorCode::Unavailable) } else { reply }
+    });
+    let client = lost.connect().await.with_urls(&[&lost.address, &recovered.address]).unwrap();
+    let payout = build_named_payout(&client, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    assert_eq!([&lost, &recovered].map(list_paid_amounts), [[1, 2, 3]; 2]);
+    assert!(payout.list_outcomes().iter().all(|row| row.is_paid() && !row.is_from_earlier_run));
+    let result = build_named_payout(&recovered.connect().await, "july").look_up().await.map(drop);
+    assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
+}

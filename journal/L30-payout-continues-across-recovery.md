@@ -1,0 +1,19 @@
+# L30: a payout that continued across a recovery was paid twice
+
+**Found by** an independent tester, a model (`cli/payout_across_recovery.py`). A run was still retrying when a recovery voided its guards, its marker and its first rows. It paid the
+other 200 rows and exited 0. A dry run then called all 300 `unpaid`. With a raised quota, the same command made 350 payments.
+
+**Cause.** The payout took whatever had executed as permanent. A look-up read no row without a name guard, and stopped at a batch's first absent part.
+
+**Fix.** Both sides, because the run can be killed right after such an operation.
+
+- A look-up always reads the rows, and asks for the part id at each unpaid row. A run pays the gaps between executed parts, and executes missing guards.
+- Each recovery retires the aggregator's key. A run that sees that starts no further operation, forgets its outcomes, looks them up again and pays what is missing.
+
+**Cost.** Each look-up makes one more call for every 1,000 unpaid rows, and for every 10 batches. A key rotation during a run repeats its look-up. Restoring a guard can need the payout's whole total in the wallet. Without it, the run
+exits 4 with `INSUFFICIENT_BALANCE`.
+
+**Not covered.** A signing from before the recovery stays valid for up to 5 minutes, and its marker is void. Until it has executed, nothing on the chain shows it, so `docs/recovery.md` says to wait that long.
+If the run is killed before it restores its guards, or has spent the balance for them, another name can pay the same rows. A repeat under the same name restores them.
+
+**Tests.** `a_part_that_executed_after_a_recovery_is_found_without_its_guards_and_earlier_part` and `a_run_that_continues_across_a_recovery_executes_its_guards_again`. Both failed without the fix.
