@@ -11,7 +11,7 @@ use tokio::time::Instant;
 const SLEW_DIVISOR: u32 = 100;
 /// Two times that differ by at most this agree.
 pub const AGREEMENT_MS: u64 = 1_000;
-/// The most that two agreeing clocks step after one outage. Three that agree have no limit.
+/// The most that clocks step after one outage, unless all three agree.
 const MAX_TWO_CLOCK_STEP_MS: u64 = 3_600_000;
 /// A longer time without a checkpoint is an outage. A mere failover steps by at most this.
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(10);
@@ -22,6 +22,12 @@ const MAX_OPERATOR_ERROR_MS: u64 = 300_000;
 
 /// The current wall clock of each replica, if it is known, in milliseconds since 1970.
 pub type WallClocks = [Option<u64>; REPLICA_COUNT as usize];
+
+/// Returns whether the wall clock has jumped since `earlier`. Either direction may hide a suspension.
+pub fn has_clock_jumped(earlier: LocalTime, now: LocalTime) -> bool {
+    let expected = earlier + now.instant.saturating_duration_since(earlier.instant);
+    expected.unix_time_ms.abs_diff(now.unix_time_ms) > AGREEMENT_MS
+}
 
 /// The latest period in which this process applied checkpoints without an outage.
 #[derive(Clone, Copy)]
@@ -107,17 +113,29 @@ impl CheckpointClock {
         self.get_time_ms()
     }
 
+    /// The leader's wall clock has jumped, as after a suspension, so its time needs a new confirmation, which
+    /// allows no step. The earlier of two `wall_clocks` suffices only if it agrees with the time.
+    pub fn record_jump(&mut self, now: Instant, mut wall_clocks: WallClocks) {
+        let time_ms = self.advance_time(now, wall_clocks);
+        wall_clocks.sort_unstable();
+        self.has_caught_up &= matches!(wall_clocks, [None, Some(first_ms), _] if first_ms.abs_diff(time_ms) <= AGREEMENT_MS);
+    }
+
     fn step_to_agreeing_clocks(&mut self, wall_clocks: WallClocks) {
         let mut known_ms = Vec::from_iter(wall_clocks.into_iter().flatten());
         known_ms.sort_unstable();
         let [.., second_latest_ms, latest_ms] = known_ms[..] else { return };
         let lag_ms = second_latest_ms.saturating_sub(self.get_time_ms());
-        let is_unanimous =
-            known_ms.len() == wall_clocks.len() && latest_ms - known_ms[0] <= AGREEMENT_MS;
+        let is_complete = known_ms.len() == wall_clocks.len();
+        let is_unanimous = is_complete && latest_ms - known_ms[0] <= AGREEMENT_MS;
         let has_majority = known_ms.windows(2).any(|pair| pair[1] - pair[0] <= AGREEMENT_MS);
         let step_ms = match (is_unanimous && self.follows_outage, has_majority) {
             (true, _) => lag_ms,
             (false, true) => lag_ms.min(self.step_budget_ms),
+            // The earliest of three clocks is not ahead unless all are.
+            (false, false) if is_complete => {
+                known_ms[0].saturating_sub(self.get_time_ms()).min(self.step_budget_ms)
+            }
             (false, false) => 0,
         };
         self.time += Duration::from_millis(step_ms);

@@ -10,9 +10,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::{AGREEMENT_MS, WallClocks};
+use crate::clock::{AGREEMENT_MS, WallClocks, has_clock_jumped};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+/// A replica that dies this soon after a jump of another clock leaves no sample that outvotes it.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// A sample's error is at most half of this.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,9 +43,23 @@ struct Sample {
     taken_at: LocalTime,
 }
 
+impl Sample {
+    fn get_age(&self, now: LocalTime) -> Duration {
+        now.instant.saturating_duration_since(self.taken_at.instant)
+    }
+
+    /// Returns `None` after a jump of this wall clock.
+    fn extrapolate_ms(&self, now: LocalTime) -> Option<u64> {
+        let age_ms = self.get_age(now).as_millis() as u64;
+        (!has_clock_jumped(self.taken_at, now)).then(|| self.time_ms.saturating_add(age_ms))
+    }
+}
+
 struct PeerClock {
     client: RpcClient<ClockService>,
     sample: Mutex<Option<Sample>>,
+    /// From the last round in which both peers answered.
+    joint_sample: Mutex<Option<Sample>>,
 }
 
 impl PeerClock {
@@ -63,6 +78,22 @@ impl PeerClock {
         };
         *self.sample.lock() = Some(Sample { time_ms, taken_at: sent_at + round_trip / 2 });
         true
+    }
+
+    fn estimate_ms(&self, now: LocalTime) -> Option<u64> {
+        self.sample
+            .lock()
+            .filter(|sample| sample.get_age(now) <= MAX_SAMPLE_AGE)?
+            .extrapolate_ms(now)
+    }
+
+    /// Estimates a silent peer's clock from a sample of any age. That needs a monotonic clock that has
+    /// neither stopped nor drifted since, which the clock of the `other` peer must confirm.
+    fn estimate_beside_ms(&self, other: &Self, now: LocalTime) -> Option<u64> {
+        let [own_ms, expected_ms] =
+            [self, other].map(|peer| peer.joint_sample.lock().as_ref()?.extrapolate_ms(now));
+        let error_ms = other.estimate_ms(now)?.abs_diff(expected_ms?);
+        own_ms.filter(|_| error_ms <= AGREEMENT_MS)
     }
 }
 
@@ -84,6 +115,7 @@ impl ReplicaClocks {
             (index as u8 != own_index).then(|| PeerClock {
                 client: RpcClient::new(endpoint, peer),
                 sample: Mutex::default(),
+                joint_sample: Mutex::default(),
             })
         });
         let clocks = Arc::new(Self { host: endpoint.get_host().clone(), peers });
@@ -100,9 +132,12 @@ impl ReplicaClocks {
 
     /// Returns whether any peer answered.
     async fn sample_peers(&self) -> bool {
-        join_all(self.peers.iter().flatten().map(|peer| peer.take_sample(&self.host)))
-            .await
-            .contains(&true)
+        let peers = self.peers.iter().flatten();
+        let answers = join_all(peers.clone().map(|peer| peer.take_sample(&self.host))).await;
+        if !answers.contains(&false) {
+            peers.for_each(|peer| *peer.joint_sample.lock() = *peer.sample.lock());
+        }
+        answers.contains(&true)
     }
 
     /// Discards the samples, and asks both peers until at least one has answered.
@@ -115,14 +150,10 @@ impl ReplicaClocks {
 
     pub fn estimate_wall_clocks(&self, now: Instant) -> WallClocks {
         let now = LocalTime { instant: now, unix_time_ms: self.host.get_unix_time_ms() };
-        self.peers.each_ref().map(|peer| {
-            let Some(peer) = peer else { return Some(now.unix_time_ms) };
-            let sample = (*peer.sample.lock())?;
-            let age = now.instant.saturating_duration_since(sample.taken_at.instant);
-            // A jump of this wall clock, in either direction, may hide a suspension.
-            let jump_ms = (sample.taken_at + age).unix_time_ms.abs_diff(now.unix_time_ms);
-            (age <= MAX_SAMPLE_AGE && jump_ms <= AGREEMENT_MS)
-                .then(|| sample.time_ms.saturating_add(age.as_millis() as u64))
+        std::array::from_fn(|index| {
+            let Some(peer) = &self.peers[index] else { return Some(now.unix_time_ms) };
+            let other = self.peers.iter().cycle().skip(index + 1).flatten().next()?;
+            peer.estimate_ms(now).or_else(|| peer.estimate_beside_ms(other, now))
         })
     }
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::{AggregatorError, Certifications};
 use buttonwood_protocol::{RegistryUpdate, RegistryVersion};
 use buttonwood_replication::{NotLeader, Role};
+use buttonwood_runtime::LocalTime;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::clock::CheckpointClock;
+use crate::clock::{CheckpointClock, has_clock_jumped};
 use crate::clock_service::ReplicaClocks;
 use crate::pipeline::Pipeline;
 use crate::round::{Decision, decide_submission, decide_update, plan_proposal};
@@ -29,6 +30,8 @@ const MAX_ROUNDS_IN_FLIGHT: usize = 16;
 const MAX_ROUND_HEADERS: usize = 2_048;
 /// How long a replica whose round failed waits for its role to change before it tries again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Bounds how long reads wait after a jump of the wall clock, whatever `idle_checkpoint_interval_ms` is.
+const JUMP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Dropping it answers [`AggregatorError::NotLeader`].
 pub type ReplySender<T> = oneshot::Sender<Result<T, AggregatorError>>;
@@ -63,6 +66,8 @@ struct Term {
     pending: Vec<Request>,
     /// When a checkpoint is proposed even without work.
     idle_deadline: Instant,
+    /// When the wall clock was last checked for a jump.
+    checked_at: LocalTime,
 }
 
 /// A commit, or without a proposal a ReadIndex round, follows the arrival of each of its requests.
@@ -141,7 +146,8 @@ impl Proposer {
         }
         let (pipeline, is_first) = (Pipeline::new(state), state.get_sequence() == 0);
         drop(replicated);
-        let now = Instant::now();
+        let checked_at = aggregator.context.get_host().get_local_time();
+        let now = checked_at.instant;
         clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
         if !clock.has_caught_up() {
             self.clocks.renew_samples().await;
@@ -149,9 +155,11 @@ impl Proposer {
         if is_first {
             clock.limit_genesis_time(self.clocks.estimate_wall_clocks(Instant::now()));
         }
-        let mut term = Term { clock, pipeline, pending: Vec::new(), idle_deadline: now };
+        let mut term =
+            Term { clock, pipeline, pending: Vec::new(), idle_deadline: now, checked_at };
         let (mut rounds, mut is_update_in_flight) = (FuturesOrdered::new(), false);
         loop {
+            self.resample_after_jump(&mut term).await;
             let is_exclusive = is_update_in_flight || has_update(&term.pending);
             let has_capacity = rounds.len() < if is_exclusive { 1 } else { MAX_ROUNDS_IN_FLIGHT };
             if has_capacity && (!term.pending.is_empty() || term.idle_deadline <= Instant::now()) {
@@ -162,6 +170,7 @@ impl Proposer {
                 rounds.push_back(replicate_round(&aggregator, Round { requests, proposal }));
                 continue;
             }
+            let wake_at = term.idle_deadline.min(term.checked_at.instant + JUMP_CHECK_INTERVAL);
             tokio::select! {
                 biased;
                 Some(round) = rounds.next() => {
@@ -171,8 +180,23 @@ impl Proposer {
                 Some(batch) = self.requests.recv(), if has_capacity => {
                     self.collect_requests(&mut term, batch);
                 }
-                () = sleep_until(term.idle_deadline), if has_capacity => {}
+                () = sleep_until(wake_at), if has_capacity => {}
             }
+        }
+    }
+
+    /// A jump of the wall clock may hide a suspension, so it voids the samples and the last report. The
+    /// next round then has a checkpoint, even if it only repeats an answer.
+    async fn resample_after_jump(&self, term: &mut Term) {
+        loop {
+            let now = self.aggregator.context.get_host().get_local_time();
+            if !has_clock_jumped(std::mem::replace(&mut term.checked_at, now), now) {
+                return;
+            }
+            term.idle_deadline = now.instant;
+            self.clocks.renew_samples().await;
+            let now = Instant::now();
+            term.clock.record_jump(now, self.clocks.estimate_wall_clocks(now));
         }
     }
 
@@ -232,7 +256,9 @@ impl Proposer {
         let lag_ms = term.clock.compute_lag_ms(wall_clocks);
         let proposal = term.pipeline.push_proposal(state, signer, proposal);
         let proposal = proposal.ok_or(NotLeader { leader: None })?;
-        Ok(Some((proposal, TimeReport { proposed_at: now, lag_ms, max_time_ms })))
+        // The extrapolation exposes a jump since the last check to the report's readers.
+        let proposed_at = term.checked_at + (now - term.checked_at.instant);
+        Ok(Some((proposal, TimeReport { proposed_at, lag_ms, max_time_ms })))
     }
 
     /// Adds to `pending` the requests that need another round.

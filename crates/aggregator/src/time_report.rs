@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, TimedReply};
 use buttonwood_messages::health::NetworkProblem;
+use buttonwood_runtime::LocalTime;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use crate::clock::has_clock_jumped;
 use crate::proposer::Request;
 use crate::service::Aggregator;
 
@@ -18,7 +20,7 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Describes the latest checkpoint that this replica has committed since it began to lead.
 #[derive(Clone, Copy)]
 pub struct TimeReport {
-    pub proposed_at: Instant,
+    pub proposed_at: LocalTime,
     /// How far the replicas' clocks were ahead of its time.
     pub lag_ms: i64,
     /// As [`TimedReply::max_time_ms`].
@@ -26,11 +28,16 @@ pub struct TimeReport {
 }
 
 impl Aggregator {
-    /// Precedes every read that reports the time, so that it is never from before an outage or pause.
+    /// Precedes every read that reports the time, so that it is never from before an outage, pause or suspension.
     pub async fn wait_for_recent_checkpoint(&self) -> Result<(), AggregatorError> {
         let max_age = Duration::from_millis(self.settings.idle_checkpoint_interval_ms);
-        let (called_at, mut reports) = (Instant::now(), self.time_report.subscribe());
-        let is_recent = |report: TimeReport| report.proposed_at + max_age >= called_at;
+        let (called_at, mut reports) =
+            (self.context.get_host().get_local_time(), self.time_report.subscribe());
+        let is_recent = |report: TimeReport| {
+            report.proposed_at.instant + max_age >= called_at.instant
+                && (report.proposed_at.instant > called_at.instant
+                    || !has_clock_jumped(report.proposed_at, called_at))
+        };
         let mut role = self.replica.watch_role();
         self.check_role()?;
         tokio::select! {

@@ -77,6 +77,9 @@ fn step_after_an_outage_depends_on_how_many_clocks_agree() {
         (&[[minute, day, minute]], (MINUTE_MS, 0)),
         (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_000)]], (MINUTE_MS, 0)),
         (&[[Some(-HOUR_MS), minute, Some(MINUTE_MS + 1_001)]], (0, MINUTE_MS)),
+        (&[[day, Some(MINUTE_MS + 2_000), minute]], (MINUTE_MS, 2_000)),
+        (&[[day, Some(3 * HOUR_MS), Some(2 * HOUR_MS)]; 2], (HOUR_MS, 2 * HOUR_MS)),
+        (&[[day, minute, None]], (0, 24 * HOUR_MS)),
         (&[[day, day, None]; 3], (HOUR_MS, 23 * HOUR_MS)),
         (&[[day, day, None], [day; 3]], (24 * HOUR_MS, 0)),
         (&[[Some(-HOUR_MS), minute, None]], (0, MINUTE_MS)),
@@ -149,5 +152,28 @@ fn max_time_follows_an_uncontradicted_clock_until_a_new_leader_has_caught_up() {
             max_time_ms = clock.compute_max_time_ms(wall_clocks);
         }
         assert_eq!((max_time_ms - now.unix_time_ms) as i64, expected_ms, "{comparisons:?}");
+    }
+}
+
+#[test]
+fn after_a_jump_only_a_clock_that_confirms_the_time_contradicts_another() {
+    let (slow, right, minute) = (Some(-HOUR_MS), Some(0), Some(MINUTE_MS));
+    for (at_jump, later, expected_ms) in [
+        ([right, minute, None], [right, minute, None], 0),
+        ([right, minute, right], [right, minute, None], 0),
+        ([slow, minute, None], [slow, minute, None], MINUTE_MS),
+        ([slow, minute, minute], [slow, minute, None], MINUTE_MS),
+        // Checkpoint time has slewed to a slow clock.
+        ([Some(30_000), minute, None], [right, minute, None], MINUTE_MS),
+    ] {
+        let now = get_start();
+        let mut clock = CheckpointClock::new(START_MS, None, now);
+        clock.advance_time(now.instant, [Some(START_MS); 3]);
+        clock.record_jump(now.instant, build_wall_clocks(at_jump, 0));
+        for offsets_ms in [at_jump, later] {
+            assert_eq!(clock.advance_time(now.instant, build_wall_clocks(offsets_ms, 0)), START_MS);
+        }
+        let max_time_ms = clock.compute_max_time_ms(build_wall_clocks(later, 0));
+        assert_eq!((max_time_ms - START_MS) as i64, expected_ms, "{at_jump:?}, then {later:?}");
     }
 }

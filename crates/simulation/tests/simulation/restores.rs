@@ -274,7 +274,6 @@ fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_histo
     cluster.simulation.run_for(120 * SECOND);
 
     backups.iter().for_each(write_restore_marker);
-    set_clock_offsets(cluster, [-3_600_000, 0, 0]);
     swap_disks(cluster, group, &backups);
     cluster.run_as_operator("waiting for the halt", |client| async move {
         assert_eq!(client.call_aggregator(GetRecoveryStatus).await.halt, Some(Halt::Restored));
@@ -282,7 +281,8 @@ fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_histo
     cluster.simulation.run_for(2 * SECOND);
     let stopped_machine = list_aggregator_machines(cluster)[2];
     cluster.simulation.fail_machine(stopped_machine, Failure::PowerLoss);
-    // The others' samples of its clock expire.
+    // The others' samples of its clock expire, and this jump keeps them from extrapolating one.
+    set_clock_offsets(cluster, [-3_600_000, 0, 0]);
     cluster.simulation.run_for(35 * SECOND);
     cluster.run_as_operator("accepting the loss", |client| async move {
         accept_loss(&client).await;

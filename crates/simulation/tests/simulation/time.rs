@@ -264,9 +264,7 @@ fn an_operation_that_has_expired_by_most_clocks_waits_for_the_operator() {
     // To a running leader, the first is a suspension. The second is an outage with no two clocks that agree.
     let faults: [fn(&mut Cluster); 2] = [
         |cluster| set_clock_offsets(cluster, [MINUTE_MS; 3]),
-        |cluster| {
-            restart_aggregator(cluster, [-2_000, 0, 2_000].map(|error_ms| MINUTE_MS + error_ms))
-        },
+        |cluster| restart_aggregator(cluster, [-HOUR_MS, MINUTE_MS, MINUTE_MS + 2_000]),
     ];
     for inject_fault in faults {
         let mut cluster = start_cluster(11);
@@ -295,4 +293,73 @@ fn a_genesis_from_a_fast_clock_does_not_set_checkpoint_time() {
         initialize_group(&client.endpoint, group, 0).await.unwrap();
     });
     check_time_offset(&mut cluster, -HOUR_MS);
+}
+
+/// Returns the machines of the aggregator's leader and of its followers.
+fn list_machines_by_role(cluster: &mut Cluster) -> [MachineId; 3] {
+    let leader = cluster.wait_for_leader(GroupId::Aggregator);
+    let mut machines = list_aggregator_machines(cluster);
+    machines.sort_by_key(|machine| *machine != cluster.get_machine(leader));
+    machines.try_into().unwrap()
+}
+
+#[test]
+fn a_fast_clock_beside_a_dead_replica_delays_no_operation() {
+    for fast_index in [1, 2] {
+        let mut cluster = start_cluster(13);
+        let machines = list_machines_by_role(&mut cluster);
+        cluster.simulation.set_clock_offset_ms(machines[fast_index], 10 * MINUTE_MS);
+        cluster.simulation.run_for(3 * SECOND / 2);
+        cluster.simulation.fail_machine(machines[0], Failure::PowerLoss);
+        // The later elections are long after the last sample of the dead replica's clock.
+        for _ in 0..3 {
+            let valid = spawn_transfer(&cluster, 8 * SECOND, Duration::ZERO);
+            assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
+            cluster.simulation.run_for(40 * SECOND);
+            cluster.simulation.partition_machines(&machines[1..2]);
+            cluster.simulation.run_for(4 * SECOND);
+            cluster.simulation.heal_network();
+        }
+    }
+}
+
+#[test]
+fn a_slow_clock_beside_a_dead_replica_does_not_hide_a_suspension() {
+    for slow_index in [0, 1] {
+        let mut cluster = start_cluster(14);
+        let machines = list_machines_by_role(&mut cluster);
+        cluster.simulation.set_clock_offset_ms(machines[slow_index], -HOUR_MS);
+        cluster.simulation.fail_machine(machines[2], Failure::PowerLoss);
+        let expired = spawn_transfer(&cluster, 30 * SECOND, 70 * SECOND);
+        suspend_machines(&mut cluster, &machines[..2], 60 * SECOND);
+        assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+    }
+}
+
+#[test]
+fn no_expired_operation_executes_just_after_a_suspension_of_the_aggregator() {
+    for offset_ms in [0, -HOUR_MS] {
+        let mut cluster = start_cluster(15);
+        let machines = list_machines_by_role(&mut cluster);
+        cluster.simulation.set_clock_offset_ms(machines[0], offset_ms);
+        measure_withdrawal_ms(&mut cluster, 1);
+        let expired = spawn_transfer(&cluster, 10 * SECOND, 20 * SECOND);
+        suspend_machines(&mut cluster, &machines, 20 * SECOND);
+        assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+    }
+}
+
+#[test]
+fn clocks_that_are_seconds_apart_step_to_the_earliest_after_an_outage() {
+    let mut cluster = start_cluster(11);
+    let expired = spawn_transfer(&cluster, 30 * SECOND, 6 * SECOND);
+    restart_aggregator(&mut cluster, [-2_000, 0, 2_000].map(|error_ms| MINUTE_MS + error_ms));
+    check_time_offset(&mut cluster, MINUTE_MS - 2_000);
+    assert_eq!(cluster.wait_for_task("expiring", expired).err(), Some(ErrorCode::Expired));
+}
+
+fn suspend_machines(cluster: &mut Cluster, machines: &[MachineId], duration: Duration) {
+    machines.iter().for_each(|&machine| cluster.simulation.set_paused(machine, true));
+    cluster.simulation.run_for(duration);
+    machines.iter().for_each(|&machine| cluster.simulation.resume_from_suspension(machine));
 }
