@@ -46,6 +46,27 @@ Disks with id 0 now make no quorum, so the first start creates a history. Once t
 log can be the shorter one. Such a replica renames its directory and catches up, even beside a single survivor. The cost is that a valid backup of 0.2.0 saves no transfer
 when it is restored beside upgraded data. The test is `no_legacy_log_joins_or_outvotes_a_group_that_has_run_since_its_upgrade`. The model's first history now has id 1.
 
+### At the first start after the upgrade
+
+All three logs then have id 0. With `--upgrade --in-place`, a discarded log of a later term replaced both peers' epochs. With `--flush` too, a shorter one was
+extended, and its replica led with the wrong state.
+
+Now only the replica with the most recent log creates that first history, after it has compared its entries with what its peers report (`history/legacy_log.rs`). It reports `diverged`,
+and the group waits for the operator, in each of these cases:
+
+| Evidence | Why one history cannot cause it |
+|---|---|
+| One of a peer's eight sampled entries has its id and another checksum | A term has one leader |
+| It lacks the entry at which a peer has flushed | That entry is committed |
+| It has the last entry of neither peer that has a vote | One of them has all that is committed, and only committed entries are purged |
+
+Requiring a common entry with both peers was rejected: the host that stops first for an upgrade lags, often beyond the others' logs. It gets a snapshot, which reuses its archive only if the checksum agrees.
+Letting the two others run was rejected too, because they may be the discarded ones.
+
+A legacy log beside an upgraded survivor is now renamed once that survivor has any entry of its own, not only an irrevocable one. `--upgrade --idle` passed before as well, so only the unit test shows that gap.
+
+The cost is up to eight entry reads for each probe of a legacy replica. A lagging legacy disk beside an empty one can be refused although it is sound. The tests are in `legacy_log.rs`.
+
 ## Rejected
 
 | Option | Why not |
@@ -79,7 +100,7 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 
 ## Limits
 
-- A disk that a recovery by 0.2.0 discarded is not recognized at its group's first start after the upgrade.
+- Two discarded legacy disks beside a lagging or empty one pass the comparison, as raw copies do. So does a most recent log that is damaged, and one whose different entries no sample hits.
 - Raw copies of two disks carry their votes, so they create no history.
 - Only a replica that has the irrevocable mark stops original disks.
 

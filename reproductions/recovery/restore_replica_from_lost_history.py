@@ -5,6 +5,8 @@ replica of chain 1, a recovery from the network's backup, 20 certified credits, 
 With --control the replica's backup is taken before `deploy backup` instead.
 With --flush there is no restart, and the replicas flush often, so the backup's flushed state is after the cut.
 With --upgrade the release in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY (0.2.0) runs until just before that `restore`.
+With --upgrade --idle, the chain makes no epoch between the upgrade and that `restore`.
+With --upgrade --in-place, the restored replica is in place at the first start after the upgrade. The group may then stop.
 """
 
 import os
@@ -53,19 +55,25 @@ def test_restore(network, is_control):
 
     log("recovery:", network.recover_network("backup"))
     network.send_transfers(0, CHAIN, CREDIT_COUNT)
-    if "--upgrade" in sys.argv:
+    is_in_place = "--in-place" in sys.argv
+    if "--upgrade" in sys.argv and not is_in_place:
         network.binary = get_binary()
         network.restart_hosts()
         network.run_checked("deploy", "wait")
-        network.submit_operation(network.sign_withdrawal(CHAIN, 0, 1))["receipt"]
+        if "--idle" not in sys.argv:
+            network.submit_operation(network.sign_withdrawal(CHAIN, 0, 1))["receipt"]
     log("before the restore:", network.describe_replicas(CHAIN))
-    network.stop_hosts([host])
+    stopped_hosts = HOSTS if is_in_place else [host]
+    network.stop_hosts(stopped_hosts)
     network.delete_data(host, f"{node}/data")
     log("restore:", network.run_command("restore", "replica.backup", *options))
-    network.start_host(host)
+    network.binary = get_binary()
+    for name in stopped_hosts:
+        network.start_host(name)
     wait_until(lambda: network.get_replica_statuses(CHAIN)[index].get("role", "").startswith("leader"), 35, 1)
     balance = network.get_balance_or_error(CHAIN, 1, 10)
-    log("after the restore:", network.describe_replicas(CHAIN))
+    log("after the restore:", replicas := network.describe_replicas(CHAIN))
+    has_stopped = is_in_place and not is_control and isinstance(balance, str) and "diverged" in str(replicas)
 
     # The two replicas that were never restored must still hold every credit.
     network.stop_hosts()
@@ -82,7 +90,8 @@ def test_restore(network, is_control):
     panic_lines = [line for line in log_lines if line.startswith("{") and "panic" in line]
     log("panics of the restored replica:", panic_lines[:1])
     expected_balance = INITIAL_BALANCE + CREDIT_COUNT
-    return balance == final_balance == expected_balance and not network.list_crashes(), (
+    is_correct = (has_stopped or balance == expected_balance) and final_balance == expected_balance
+    return is_correct and not network.list_crashes(), (
         f"expected the balance {expected_balance} and no panic after restoring only {node}; got {len(panic_lines)} panics, {balance}, "
         f"and {final_balance} after deleting the restored data again"
     )

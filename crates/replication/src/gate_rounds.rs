@@ -8,8 +8,8 @@ use crate::Role;
 use crate::context::ReplicaContext;
 use crate::gate::Report;
 use crate::history::{
-    Decision, HistoryReport, change_history, decide_history, may_discard_data, rename_directory,
-    restart_process,
+    Decision, HistoryReport, LegacyLog, change_history, check_legacy_logs, decide_history,
+    find_latest_report, may_discard_data, rename_directory, restart_process,
 };
 use crate::messages::{ControlRequest, Refusal};
 use crate::peers::PeerError;
@@ -31,6 +31,7 @@ pub(crate) struct GateRounds<'a> {
 struct PeerReport {
     history: HistoryReport,
     has_passed_gate: bool,
+    legacy_log: Option<LegacyLog>,
 }
 
 impl<'a> GateRounds<'a> {
@@ -108,8 +109,11 @@ impl<'a> GateRounds<'a> {
         let report = Report::new(&response.hard_state, response.last_log_id);
         self.context.lock_gate().record_report(index, response.nonce, report);
         let history = HistoryReport { state: response.history, last_log_id: report.last_log_id };
-        self.reports.lock()[usize::from(index)] =
-            PeerReport { history, has_passed_gate: response.has_passed_gate };
+        self.reports.lock()[usize::from(index)] = PeerReport {
+            history,
+            has_passed_gate: response.has_passed_gate,
+            legacy_log: response.legacy_log,
+        };
         let is_waiting = !self.context.lock_gate().list_missing_peers().is_empty();
         if is_waiting && !self.is_gate_open() && !self.has_diverged() {
             self.publish_waiting_role();
@@ -138,6 +142,7 @@ impl<'a> GateRounds<'a> {
                 return Err(Restarting);
             }
             (Decision::Run, _) | (_, true) => {}
+            (Decision::Create(_), false) if !self.may_merge_logs(&reports).await => {}
             (Decision::Join(change) | Decision::Create(change), false) => {
                 let version = reports[usize::from(context.peers.own_index)].state.version;
                 change_history(context, |state| (state.version == version).then_some(change));
@@ -150,18 +155,58 @@ impl<'a> GateRounds<'a> {
         Ok(())
     }
 
+    /// A history that continues a legacy log is created by that log's replica, once it has compared its
+    /// entries with its peers'. They adopt the history from its next probe.
+    async fn may_merge_logs(&self, reports: &PerReplica<HistoryReport>) -> bool {
+        let (peers, latest) = (&self.context.peers, find_latest_report(reports));
+        if !latest.is_legacy() || latest.last_log_id.is_none() {
+            return true;
+        }
+        if !std::ptr::eq(latest, &reports[usize::from(peers.own_index)]) {
+            self.publish_waiting_role();
+            return false;
+        }
+        // The log of a damaged replica may have gaps.
+        if self.is_rebuilding() {
+            return true;
+        }
+        let legacy_logs = (0..).zip(self.reports.lock().clone());
+        let legacy_logs =
+            Vec::from_iter(legacy_logs.filter_map(|(index, it)| Some((index, it.legacy_log?))));
+        let Err(conflict) = Box::pin(check_legacy_logs(&peers.log, &legacy_logs)).await else {
+            return true;
+        };
+        if !self.has_diverged() {
+            tracing::error!(%conflict, "this log does not continue its peers'");
+        }
+        self.publish_divergence(reports);
+        false
+    }
+
+    fn publish_divergence(&self, reports: &PerReplica<HistoryReport>) {
+        let is_discarded = |index: &u8| reports[usize::from(*index)].is_discarded(reports);
+        let role = Role::Diverged {
+            discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
+            history_ids: reports.iter().map(|report| report.state.get_id()).collect(),
+            directory: self.context.directory.get_path().display().to_string(),
+        };
+        if *self.context.role.borrow() != role {
+            tracing::error!("{role}");
+            self.context.set_role(role);
+        }
+    }
+
     async fn stop_replica(
         &self,
         has_peer_quorum: bool,
         reports: PerReplica<HistoryReport>,
     ) -> Result<(), Restarting> {
         let context = self.context;
-        let is_discarded = |index: &u8| reports[usize::from(*index)].is_discarded(&reports);
-        // Until the peers' history is irrevocable, the operator may be restoring this one host by host.
-        let is_own_discarded = is_discarded(&context.peers.own_index);
-        // Such data adds nothing to the peer's log, so it gives way even to a single survivor.
         let own = &reports[usize::from(context.peers.own_index)];
-        let is_superseded = reports.iter().any(|it| own.is_superseded_by(&it.state.stored.history));
+        // Until the peers' history is irrevocable, the operator may be restoring this one host by host.
+        let is_own_discarded = own.is_discarded(&reports);
+        // Such data adds nothing to the peer's log, so it gives way even to a single survivor.
+        let is_superseded = own.is_superseded(&reports);
         let is_undone = self.is_undone(&reports);
         // The operator must not be told to move away the disk that the group is about to continue.
         if !is_undone && reports.iter().any(|report| report.is_undone(&reports)) {
@@ -172,15 +217,7 @@ impl<'a> GateRounds<'a> {
                 .await;
             return Ok(());
         }
-        let role = Role::Diverged {
-            discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
-            history_ids: reports.map(|report| report.state.get_id()).into(),
-            directory: context.directory.get_path().display().to_string(),
-        };
-        if *context.role.borrow() != role {
-            tracing::error!("{role}");
-            context.set_role(role);
-        }
+        self.publish_divergence(&reports);
         let running_count = self.reports.lock().iter().filter(|it| it.has_passed_gate).count();
         if is_undone
             || (is_superseded || is_own_discarded && has_peer_quorum && running_count > 1)

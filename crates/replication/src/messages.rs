@@ -13,7 +13,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest as RaftVoteRequest,
 };
 
-use crate::history::HistoryState;
+use crate::history::{HistoryState, LegacyLog};
 use crate::leader_fitness::{Impairment, LeaderNeed};
 use crate::raft_types::Types;
 use crate::types::{Entry, HardState, LogId, MAX_COMMAND_BYTES, Vote};
@@ -265,6 +265,7 @@ pub(crate) struct ProbeResponse {
     pub last_log_id: Option<LogId>,
     pub has_passed_gate: bool,
     pub history: HistoryState,
+    pub legacy_log: Option<LegacyLog>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -78,6 +78,12 @@ impl fmt::Display for Role {
                 "diverged: an accepted recovery has discarded the data of replicas \
                  {discarded_replicas:?}; stop their hosts and move all data from before it away"
             ),
+            Self::Diverged { history_ids, .. } if history_ids.iter().all(|id| *id == 0) => write!(
+                formatter,
+                "diverged: the group's logs conflict, as after a recovery by release 0.2.0 or \
+                 earlier; stop each replica whose data was not running just before the upgrade, \
+                 and move that data away"
+            ),
             Self::Diverged { history_ids, directory, .. } => write!(
                 formatter,
                 "diverged: the logs of replicas 0 to 2 are of the histories {history_ids:016x?}; \

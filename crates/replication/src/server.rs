@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::context::ReplicaContext;
 use crate::failover::{drop_lease_if_leader_campaigns, replace_leader_if_stopped};
 use crate::failure_detector::confirm_silence;
-use crate::history::{HistoryState, change_history, record_catch_up};
+use crate::history::{HistoryState, LegacyLog, change_history, record_catch_up};
 use crate::leader_fitness::{compare_fitness, list_missing_needs};
 use crate::leader_placement::report_applied_index;
 use crate::messages::{
@@ -176,9 +176,11 @@ async fn handle_probe(
     context.peers.register_record(record);
     change_history(context, |state| state.find_proposal(context.peers.own_index, history));
     record_catch_up(context).await.map_err(Refusal::from_error)?;
+    let legacy_log = Box::pin(LegacyLog::read_own(context)).await;
     let report = context.peers.history.get_report();
     Ok(Response::Probe(Box::new(ProbeResponse {
         nonce,
+        legacy_log,
         last_log_id: report.last_log_id,
         history: report.state,
         hard_state: log.get_hard_state(),

@@ -97,12 +97,27 @@ impl HistoryReport {
 
     /// Returns whether this is a legacy log with ids that `history` has irrevocably continued. A
     /// recovery by an earlier release may have used those ids again, so the entries can differ.
-    pub fn is_superseded_by(&self, history: &History) -> bool {
-        let own = self.get_history();
-        own.is_legacy()
+    fn is_superseded_by(&self, history: &History) -> bool {
+        self.has_legacy_ids_of(history) && history.has_discarded(self.get_history())
+    }
+
+    /// Likewise, if one of `reports` has continued those ids with any entry, as an idle group does.
+    pub fn is_superseded(&self, reports: &PerReplica<Self>) -> bool {
+        reports.iter().any(|other| {
+            let history = other.get_history();
+            let has_run = !other.is_legacy() && other.last_log_id > history.get_base_log_id();
+            self.is_superseded_by(history) || has_run && self.has_legacy_ids_of(history)
+        })
+    }
+
+    pub fn is_legacy(&self) -> bool {
+        self.get_history().is_legacy()
+    }
+
+    fn has_legacy_ids_of(&self, history: &History) -> bool {
+        self.is_legacy()
             && self.last_log_id.is_some()
-            && history.has_discarded(own)
-            && own.agrees_until(history, self.last_log_id)
+            && self.get_history().agrees_until(history, self.last_log_id)
     }
 
     /// Returns whether one of `reports` shows that the end of this log is discarded for good.
@@ -150,12 +165,20 @@ impl HistoryReport {
     }
 }
 
+/// Returns the report with the most recent log. Of equal ones, each replica takes the same.
+pub(crate) fn find_latest_report(reports: &PerReplica<HistoryReport>) -> &HistoryReport {
+    reports.iter().max_by_key(|report| report.last_log_id).expect("a group has replicas")
+}
+
 /// Returns what replica `index` does after a round with these `reports`, its own included.
 pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> Decision {
     let own = &reports[usize::from(index)];
-    let latest = reports.iter().max_by_key(|report| report.last_log_id).unwrap_or(own);
+    let latest = find_latest_report(reports);
+    let can_join = |report: &HistoryReport, history| {
+        report.is_contained_in(history) && !report.is_superseded(reports)
+    };
     let can_merge = !latest.is_discarded(reports)
-        && reports.iter().all(|report| report.is_contained_in(latest.get_history()));
+        && reports.iter().all(|report| can_join(report, latest.get_history()));
     if !can_merge && reports.iter().any(|report| report.has_returned_peer(reports)) {
         return Decision::Stop { has_peer_quorum: false };
     }
@@ -169,7 +192,7 @@ pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> 
     if let Some(history) = histories.find(has_quorum).filter(is_current) {
         return if history.get_id() == own.state.get_id() {
             Decision::Run
-        } else if own.is_contained_in(history) {
+        } else if can_join(own, history) {
             Decision::Join(HistoryChange { history: history.clone(), founder_versions: None })
         } else {
             Decision::Stop { has_peer_quorum: true }
@@ -218,9 +241,16 @@ mod tests {
             assert!(report.state.apply_change(change.clone(), report.last_log_id));
             let id = LogId { term: 4, index: 22 };
             (report.last_log_id, report.state.stored.has_caught_up) = (Some(id), true);
-            report.state.stored.history.mark_irrevocable(id, 0);
         }
-        let [current, ..] = reports;
+        let [idle, ..] = reports;
+        let legacy = build_legacy_report(2, 15);
+        for (peer, has_peer_quorum) in [(&idle, true), (&legacy, false)] {
+            let reports = [&legacy, peer, &idle].map(Clone::clone);
+            assert_eq!(decide_history(0, &reports), Decision::Stop { has_peer_quorum });
+            assert!(legacy.is_superseded(&reports));
+        }
+        let mut current = idle;
+        current.state.stored.history.mark_irrevocable(LogId { term: 4, index: 22 }, 0);
         for legacy in [build_legacy_report(2, 15), build_legacy_report(9, 30)] {
             let reports = [&legacy, &current, &current].map(Clone::clone);
             assert_eq!(decide_history(0, &reports), Decision::Stop { has_peer_quorum: true });

@@ -7,6 +7,7 @@
 mod decision;
 mod fence;
 mod file;
+mod legacy_log;
 mod lineage;
 #[cfg(test)]
 mod model;
@@ -14,9 +15,11 @@ mod transitions;
 
 pub(crate) use self::decision::{
     Decision, HistoryChange, HistoryReport, HistoryState, StoredHistory, decide_history,
+    find_latest_report,
 };
 pub(crate) use self::fence::{HistoryFence, HistoryGuard};
 pub(crate) use self::file::HistoryFile;
+pub(crate) use self::legacy_log::{LegacyLog, check_legacy_logs};
 pub(crate) use self::lineage::History;
 pub(crate) use self::transitions::{
     change_history, may_discard_data, record_catch_up, rename_directory, restart_process,
