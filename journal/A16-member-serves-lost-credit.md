@@ -18,6 +18,13 @@ reaches neither the aggregator nor a gateway answers `UNAVAILABLE`. Speed was no
 **A gap.** One gateway that had missed the push still renewed the lease (`known/stale_gateway_renews_history_lease.py`). The lease now needs half of the gateways, and `accept-loss`
 a majority, so the two sets intersect. Without the aggregator, a chain that reaches fewer answers `UNAVAILABLE`. The test is `a_chain_that_is_cut_off_together_with_a_gateway_serves_no_lost_receipt`.
 
-**Limit.** The sets need not intersect after `--force`, or if half of the gateways still run on replaced hosts. Such a chain sees exactly what it sees in an outage of the aggregator.
+**`--force`** skipped that majority, and the script with `--force` then read the lost credit. The command now needs it whenever a chain's replica is unreached. It exits with 4 until
+the gateways run, although the loss is accepted. The test is `a_forced_recovery_that_misses_a_chain_needs_a_majority_of_the_gateways`.
+
+**Open.** The sets need not intersect if half of the gateways still run on replaced hosts: the script with `--replaced` is the expected failure. That chain and those gateways see exactly what they see
+in an outage of the aggregator, and the operator cannot tell their hosts from dead ones. So only a limit on the time can end their answers.
+
+Such a limit was designed and not built. Each chain would refuse all reads once the aggregator has been down for that long, which brings back [H32](H32-repeat-needs-aggregator.md) in every long outage, and
+`accept-loss` would wait as long after each replacement of two hosts. It would also leave the usual form of the case: two of three old hosts hold a quorum of the old aggregator too, which renews the lease itself.
 
 **Test.** `simulation::lost_history::a_chain_that_is_cut_off_during_a_recovery_serves_no_lost_receipt` failed before the fix.

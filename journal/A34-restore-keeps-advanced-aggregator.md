@@ -1,7 +1,17 @@
-# A34: restore keeps advanced aggregator
+# `host restore` kept an aggregator that had run on since its restore
 
-**Found by** an independent tester, a model. **Open.** Its expected failures: `leads/host_restore_keeps_advanced_aggregator.py`.
+**Found by** an independent tester, a model, with `leads/host_restore_keeps_advanced_aggregator.py`.
 
-`host restore` keeps an aggregator replica that has run since an earlier restore of that backup, and prints the wrong cut.
+**Symptom.** In a second recovery from one backup, `host restore` printed cut 5, and `accept-loss` accepted cut 56.
 
-**Cause,** by reading. The command does not compare the replica's latest checkpoint with the cut.
+**Cause.** The [record of a directory's backup](L20-restore-reports-other-cut.md) stayed valid after the replica had made checkpoints.
+
+**Fix.** The command reads that replica's history, and refuses it if it has caught up in an irrevocable one and its last signing key is not in its registry. Step 3 of a recovery adds such a key.
+
+**What failed.** Without the condition on the key, it also refused the [late restore of a chain](H23-accepted-backup-refused.md) on that host after `accept-loss`. There the printed cut is right.
+
+**Cost.** A late restore while a key waits for an ordinary rotation restores the chains, but exits with `DATA_EXISTS`.
+
+**Not covered.** A replica that still runs, and a key that is added only after `host restore`. Both skip a documented step. The recovery then returns to the later cut, which `accept-loss` prints.
+
+**Test.** The end of `a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup`.

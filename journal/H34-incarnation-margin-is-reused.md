@@ -8,3 +8,11 @@ replacement would get the lower incarnation half of the time.
 
 A second look found no further fix. Two copies that reach no node share only their clocks, and an operator key has 1,000,000 incarnations, so an interval of one minute would use them
 up in two years. The collision loses nothing: the replicas refuse the second process and log why.
+
+A third look considered three more, and built none:
+
+| Option | Why not |
+|---|---|
+| `replace-host` returns only when its interval has ended | It is sound, but adds 5 minutes on average to every recovery with a new address, to spare a rare one a second command |
+| More incarnations for each key | The range is part of the public protocol, and it is what lets a later key replace a stolen one's records |
+| The higher credential wins a tie | The later replacement loses half of the ties, and two processes with one incarnation could then be in different quorums, which was L10 |

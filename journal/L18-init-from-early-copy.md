@@ -8,7 +8,24 @@
 
 **Fix.** [Checkers confirm each claim's checkpoint](L7-claim-under-missing-checkpoint.md), so that claim halts the aggregator instead. That entry has the cost and the tests.
 
-**No fix is possible for the reset itself.** With that copy and empty disks, every file and node is exactly as before the first `deploy init`, which must succeed.
+## The reset itself
 
-Three partial guards were rejected. A marker in the operator's home directory is missing on any other machine. One in the hosts' bundles is lost with their disks.
-A maximum age of the genesis refuses a late first start, and allows an early reset.
+`leads/init_from_early_copy_resets_network.py` shows that the reset still undid settled transfers. A first look called that unfixable, because every file has the same bytes as before the first `deploy init`.
+
+**Fix.** The files' metadata differs. `deploy generate` writes the inode number and creation time of `operator/uninitialized`, and of its directory, into that file, and `deploy init` removes it.
+So at most one directory can initialize the network, and only once. A rename keeps that ability. A copy, an archive and hard links lose it, and get `CHANGE_REFUSED`.
+
+**Cost.** An operator who generates on one machine and initializes on another passes `--force`. Markers of 0.2.0 and earlier are empty, and are not checked.
+
+**Test.** `only_the_generated_directory_initializes_its_network`.
+
+**Open.** The rollback of a file system's or a machine's snapshot restores the inodes too; the script with `--snapshot` is the expected failure. Every input of the command is then as before the first init,
+which must succeed, so no check can refuse it.
+
+| Rejected | Why |
+|---|---|
+| A marker in the operator's home directory | Any other machine lacks it |
+| A marker in the hosts' bundles, or a look at the object store | The first is lost with their disks, and the second is optional and empty for a young network |
+| A maximum age of the genesis | It refuses a late first start, and allows an early reset |
+| A random aggregator key at init | Wallets and clients know only the network id, so they would accept the reset network all the same |
+| A random network id at init | It would make the reset another network, also after a snapshot. But `deploy generate` prints the id, and each bundle, record and certificate is signed for it, so the hosts could not start before the init. |

@@ -2,10 +2,13 @@
 
 A member's hosts and one gateway keep running, partitioned from the operator's other nodes, which lose every disk and
 recover. All reads follow `accept-loss`, while the partition lasts. With --control both sides reach the gateway.
+With --force, two of the three gateways are beside the member, and the command has `--force`. It may then fail.
+With --replaced, those two run on at the old addresses of hosts that the recovery replaces.
 """
 
 import signal
 import subprocess
+import sys
 
 from network import HOSTS, MEMBER_GROUP_ID, HarnessError, encode_operation, log, run_test, wait_until
 
@@ -37,18 +40,15 @@ def admit_member_with_stable_leader(network):
     return network.admit_member()[0]
 
 
-def partition_member_group(network, gateway, is_control):
-    """Drops the packets between MEMBER_GROUP_ID and the other nodes. That group still reaches `gateway`."""
+def partition_member_group(network, gateway_addresses, shared_nodes):
+    """Drops the packets between MEMBER_GROUP_ID, which has `gateway_addresses`, and all others but `shared_nodes`."""
 
     def format_set(addresses):
         return "ip daddr . tcp dport { " + ", ".join(address.replace(":", " . ") for address in addresses) + " }"
 
-    operator_addresses = [
-        network.read_config(node)["listen_address"] for node in network.node_processes if node != gateway
-    ]
-    member_addresses = [f"{network.address_prefix}{suffix}:7000" for suffix in (11, 12, 13)]
-    if not is_control:
-        member_addresses += [network.read_config(gateway)[key] for key in ("listen_address", "public_listen_address")]
+    member_addresses = [f"{network.address_prefix}{suffix}:7000" for suffix in (11, 12, 13)] + gateway_addresses
+    nodes = [node for node in network.node_processes if node not in shared_nodes]
+    operator_addresses = {network.read_config(node)["listen_address"] for node in nodes}.difference(gateway_addresses)
     rules = f"""table inet faults {{
         chain output {{ type filter hook output priority 0;
             meta skgid {MEMBER_GROUP_ID} {format_set(operator_addresses)} meta mark set 7
@@ -59,7 +59,18 @@ def partition_member_group(network, gateway, is_control):
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
+def replace_hosts(network, gateways):
+    """The new machines keep the hosts' names, and the old processes of `gateways` keep running."""
+    for suffix, gateway in enumerate(gateways, 21):
+        host, address = network.locate_node(gateway)[0], f"{network.address_prefix}{suffix}"
+        network.run_checked("deploy", "replace-host", host, "--address", address, "--listen-address", address)
+        network.other_processes.append(network.node_processes[gateway])
+    for name in HOSTS:
+        network.copy_bundle(name)
+
+
 def recover_nodes(network, nodes):
+    """Returns whether `accept-loss` has succeeded."""
     public_key = network.add_key("aggregator")
     for name in HOSTS:
         network.delete_data(name)
@@ -69,15 +80,25 @@ def recover_nodes(network, nodes):
             raise HarnessError(f"`host restore` on {name} exited with {exit_code}: {result}")
     for node in nodes:
         network.start_node(node)
-    log("accept-loss:", network.run_operator("accept-loss", "--public-key", public_key))
+    options = ["--force", "--timeout-seconds", 20] if "--force" in sys.argv else []
+    exit_code, result = network.run_command(
+        "operator", "accept-loss", "--public-key", public_key, "--deployment", network.deployment, *options
+    )
+    log("accept-loss:", exit_code, result)
+    if exit_code != 0 and not (options and "a majority of the gateways" in str(result)):
+        raise HarnessError(f"`accept-loss` exited with {exit_code}: {result}")
+    return exit_code == 0
 
 
 def test_recovery(network, is_control):
     network.create(is_supervised=False)
-    gateway = network.list_nodes("gateway")[-1]
-    if not is_control:
+    is_replaced = "--replaced" in sys.argv and not is_control
+    gateways = network.list_nodes("gateway")[-2 if "--force" in sys.argv or is_replaced else -1 :]
+    gateway_addresses = []
+    for gateway in [] if is_control else gateways:
         restart_gateway_in_member_group(network, gateway)
-        network.run_checked("deploy", "wait")
+        gateway_addresses += [network.read_config(gateway)[key] for key in ("listen_address", "public_listen_address")]
+    network.run_checked("deploy", "wait")
     chain = admit_member_with_stable_leader(network)
     network.send_transfers(0, chain, 1)
     network.run_checked("deploy", "backup", "--output-directory", "backup")
@@ -88,11 +109,14 @@ def test_recovery(network, is_control):
     if not wait_until(lambda: network.get_balance(chain, 1) == AMOUNT + 1, 30):
         raise HarnessError("the transfer after the cut was not credited within 30 s")
 
-    lost_nodes = [node for node in network.node_processes if node != gateway]
+    lost_nodes = [node for node in network.node_processes if node not in gateways]
     log(network.describe_replicas(chain))
     network.signal_nodes(lost_nodes, signal.SIGKILL)
-    partition_member_group(network, gateway, is_control)
-    recover_nodes(network, lost_nodes)
+    if is_replaced:
+        replace_hosts(network, gateways)
+    partition_member_group(network, gateway_addresses, gateways if is_control else [])
+    if not recover_nodes(network, lost_nodes + (gateways if is_replaced else [])):
+        return True, "expected no response from the lost history after accept-loss; got no success of that command"
 
     def is_lost_credit_served():
         request = {"destination": chain, "source": 0, "position": 1}

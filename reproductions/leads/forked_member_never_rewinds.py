@@ -3,12 +3,14 @@
 
 As recovery/registry_fork_with_unreached_member.py, but the quota changes before the member's next epoch: right after
 the backup, or with --member-down at any time while the member is stopped. With --control an epoch precedes the change.
+With --uncertified its only lost epoch is an uncertified withdrawal.
 """
 
 import shutil
 import sys
 
-from network import log, run_test, wait_until
+from network import TOKEN, log, run_test, wait_until
+from protocol import AUTOMATIC, Output
 
 
 def test_recovery(network, is_control):
@@ -21,10 +23,18 @@ def test_recovery(network, is_control):
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     shutil.copytree(network.deployment, network.directory / "deployment-copy")
     if not is_control:
-        network.run_operator("set-quota", 0, "--exits-per-second", 5000)
+        change = ("pause-chain", chain) if "--uncertified" in sys.argv else ("set-quota", 0, "--exits-per-second", 5000)
+        network.run_operator(*change)
     if is_member_down:
         network.restart_hosts(hosts)
-    network.send_transfers(0, chain, 3)
+    if "--uncertified" in sys.argv and not is_control:
+        # Its sequencer takes the new version only with the aggregator's next view.
+        network.restart_hosts(hosts)
+        # A paused chain commits epochs, but gets no certificate. The recovery drops the pause too.
+        outputs = [Output(0, network.wallets[2].address, TOKEN, 1, AUTOMATIC)]
+        log(network.submit_operation(network.sign_operation(network.wallets[1], chain, outputs), 3))
+    else:
+        network.send_transfers(0, chain, 3)
     if is_control:
         network.run_operator("set-quota", 0, "--exits-per-second", 5000)
         network.send_transfers(0, chain, 3)

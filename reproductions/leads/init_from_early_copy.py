@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """OPS-3, REP-11, P2: `deploy init` in the copy of `deployment` that docs/deployment.md step 2 asks for resets the network.
 
-Every disk is lost, and the operator puts that copy back, starts the hosts and repeats `deploy init`. The network restarts
+Every disk is lost, and the operator puts that copy back, starts the hosts and runs `deploy init --force`. The network restarts
 from its genesis under the same key, so an earlier proof creates money. With --control the copy is from after `deploy init`.
 """
 
@@ -35,7 +35,7 @@ def test_initialization(network, is_control):
     for name in HOSTS:
         network.delete_data(name)
         network.start_host(name)
-    exit_code, result = network.run_command("deploy", "init", "--timeout-seconds", 10)
+    exit_code, result = network.run_command("deploy", "init", "--force", "--timeout-seconds", 10)
     log("deploy init:", exit_code, result)
     claim = network.call_until_final("Claim", {"proof": proof}, 8)
     result = claim.get("results", [claim])[0]

@@ -2,21 +2,26 @@
 
 The copy is from before the first `deploy init`. The command succeeds, and a settled transfer is undone.
 With --control the copy is from after it, and the command fails without initializing a group.
+With --snapshot the marker file returns with its inode, as after the rollback of a file system's snapshot.
 """
 
 import shutil
 import signal
+import sys
 
 from network import HOSTS, INITIAL_BALANCE, HarnessError, log, run_test
 
 
 def test_initialization(network, is_control):
     copy_directory, run_checked = network.directory / "deployment-copy", network.run_checked
+    marker, saved_marker = network.deployment / "operator" / "uninitialized", network.directory / "saved-marker"
 
     def run_and_copy(*arguments, **options):
         result = run_checked(*arguments, **options)
         if arguments[:2] == ("deploy", "init" if is_control else "generate"):
             shutil.copytree(network.deployment, copy_directory)
+            if marker.exists():
+                saved_marker.hardlink_to(marker)
         return result
 
     network.run_checked = run_and_copy
@@ -25,8 +30,11 @@ def test_initialization(network, is_control):
 
     # After SIGTERM a supervisor waits for its nodes, so none writes during the deletion.
     network.stop_hosts(signal_number=signal.SIGTERM)
-    shutil.rmtree(network.deployment)
-    shutil.copytree(copy_directory, network.deployment)
+    if "--snapshot" in sys.argv and not is_control:
+        saved_marker.rename(marker)
+    else:
+        shutil.rmtree(network.deployment)
+        shutil.copytree(copy_directory, network.deployment)
     for name in HOSTS:
         network.delete_data(name)
         network.start_host(name)

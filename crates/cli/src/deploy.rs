@@ -38,7 +38,11 @@ enum DeployCommand {
     /// Create a network from a topology file, and write each host's bundle
     Generate { topology_file: PathBuf },
     /// Initialize the Raft groups once every host runs, and wait until ready; safe to repeat
-    Init,
+    Init {
+        /// Initialize from a copy of the generated directory; this resets a network that has run
+        #[arg(long)]
+        force: bool,
+    },
     /// Print each host's sequencers, and the nodes that are down or behind; fail if there are any
     Status,
     /// Wait until every node runs and has caught up, so that any one host may be stopped
@@ -109,8 +113,11 @@ pub async fn run_command(
     raise_open_file_limit();
     match arguments.command {
         DeployCommand::Generate { topology_file } => generate_bundles(&topology_file, root),
-        DeployCommand::Init => {
+        DeployCommand::Init { force } => {
             let deployment = open_deployment(root).await?;
+            if !force {
+                deployment.check_is_not_early_copy().map_err(Failure::from_admin_error)?;
+            }
             let operator = Operator::new(&deployment)?;
             operator.initialize_network(deadline).await.map_err(Failure::from_admin_error)?;
             operator.wait_until_ready(deadline).await.map_err(Failure::from_admin_error)?;

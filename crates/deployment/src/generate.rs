@@ -18,6 +18,7 @@ use crate::files::{
     CHAIN_GENESIS, GENESIS, NODE_RECORDS, PUBLIC_MODE, create_file, generate_key, replace_file,
     sync_parent_directory,
 };
+use crate::init_marker::create_init_marker;
 use crate::layout::{self, get_chain_genesis_file, get_node_directory};
 use crate::prometheus_targets::encode_prometheus_targets;
 use crate::topology::get_preferred_leader;
@@ -131,7 +132,7 @@ pub fn generate_files(
     for directory in layout::DIRECTORIES.map(|name| root.join(name)) {
         fs::create_dir(&directory).with_path("create", &directory)?;
     }
-    create_file(&root.join(layout::UNINITIALIZED_MARKER), &[], PUBLIC_MODE)?;
+    create_init_marker(root)?;
     create_key_file(&root.join(layout::OPERATOR_KEY_FILE), &keys.operator)?;
     create_key_file(&root.join(layout::OPERATOR_CREDENTIAL_FILE), &operator_credential)?;
     if let Some(key) = token_authority_key {

@@ -9,6 +9,7 @@
 mod admin;
 mod deployment;
 mod generate;
+mod init_marker;
 mod local_cluster;
 mod loopback_ports;
 mod member;

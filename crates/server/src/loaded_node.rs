@@ -111,6 +111,11 @@ impl LoadedNode {
         Self::load_with_state(config_path, None)
     }
 
+    /// Returns the registry of the node's files, with what it had learned.
+    pub fn get_registry(&self) -> &Registry {
+        &self.registry
+    }
+
     pub fn get_preferred_leader_path(&self) -> PathBuf {
         self.file.resolve_path(Path::new(crate::layout::PREFERRED_LEADER_FILE))
     }

@@ -224,6 +224,24 @@ impl Load {
     }
 }
 
+#[test]
+fn only_the_generated_directory_initializes_its_network() {
+    let mut hosts = Hosts::generate_with(|_| {});
+    for (option, name) in [("-a", "copy"), ("-al", "links")] {
+        let mut command = Command::new("cp");
+        command.args([option, "deployment", name]).current_dir(hosts.directory.path());
+        assert!(command.status().unwrap().success());
+    }
+    fs::rename(hosts.get_path("deployment"), hosts.get_path("moved")).unwrap();
+    HOSTS.into_iter().for_each(|host| hosts.start_host(host));
+    hosts.run("deploy init --deployment moved").expect_json();
+    for name in ["copy", "links"] {
+        let outcome = hosts.run(&format!("deploy init --deployment {name}"));
+        outcome.expect_error(3, "CHANGE_REFUSED", "is a copy");
+    }
+    hosts.run("deploy init --deployment copy --force").expect_json();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_restart_fails_no_transfer_and_sequencers_spread_again() {
     let mut hosts = Hosts::start();

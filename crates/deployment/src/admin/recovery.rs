@@ -73,10 +73,12 @@ impl RegistryAdmin {
             refuse_change("the aggregator is not halted, so there is no loss to accept")
         })?;
         let publication = admin.publish().await;
-        if !is_forced {
+        let has_unreached_chain =
+            publication.unreached_nodes.keys().any(|node| node.get_chain().is_some());
+        if !is_forced || has_unreached_chain {
             admin.wait_for_gateway_majority(&publication).await?;
         }
-        if publication.unreached_nodes.keys().any(|node| node.get_chain().is_some()) {
+        if has_unreached_chain {
             // A sequencer that has missed the push answers from the lost history until then.
             sleep(HISTORY_LEASE_DURATION).await;
         }
@@ -100,7 +102,7 @@ impl RegistryAdmin {
             }
             Err(format!(
                 "the loss is accepted, but a chain that reaches only {} can still answer from the lost \
-                 history; start them and repeat the command, or add --force if they are stopped",
+                 history; start or replace them, and repeat the command",
                 names.join(", ")
             ))
         };

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
-use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_replication::{has_log_entries, list_cold_segments};
+use buttonwood_protocol::{GroupId, KeyHolder, NodeId};
+use buttonwood_replication::{ImportedBackup, has_log_entries, list_cold_segments};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, StorageError};
 use futures::{StreamExt, stream};
@@ -52,6 +52,12 @@ async fn restore_kept_objects(
     })
 }
 
+/// Returns whether the aggregator replica `node` has been given the key for another recovery.
+fn has_next_key(node: &LoadedNode) -> bool {
+    let used_keys = node.get_registry().list_keys(KeyHolder::Aggregator);
+    node.signing_keys.last().is_some_and(|key| !used_keys.contains(&key.get_public_key()))
+}
+
 impl NetworkBackup {
     /// Restores each replica of `bundle` that has no data under `data_directory`. It can be
     /// repeated, and deletes no replica's data.
@@ -91,14 +97,14 @@ impl NetworkBackup {
         run_isolated(async move || {
             let source = SourceFile::new(&target);
             // The aggregator's data determines the cut.
-            let keep_data = || match group != GroupId::Aggregator
-                || hash.is_some_and(|hash| source.has_hash(&hash))
+            let keep_data = |has_advanced: bool| match group != GroupId::Aggregator
+                || !has_advanced && hash.is_some_and(|hash| source.has_hash(&hash))
             {
                 true => Ok(RestoreOutcome::Kept),
                 false => Err(BackupError::Exists(format!(
-                    "{} was not restored from this backup, so the network would return to another \
-                     cut; stop every host, then move away that directory and each one that is from \
-                     another backup",
+                    "{} was not restored from this backup or has made checkpoints since, so a \
+                     recovery would return to another cut; to recover, stop every host, then move \
+                     away that directory and each one that is from another backup",
                     target.display()
                 ))),
             };
@@ -106,7 +112,7 @@ impl NetworkBackup {
                 let directory =
                     match DataDirectory::open(&Host::real(), &target, node.get_identity()) {
                         // The replica runs.
-                        Err(StorageError::Locked { .. }) => return keep_data(),
+                        Err(StorageError::Locked { .. }) => return keep_data(false),
                         result => result.map_err(io::Error::other).with_path("open", &target)?,
                     };
                 if has_log_entries(&directory)
@@ -114,7 +120,14 @@ impl NetworkBackup {
                     .map_err(io::Error::other)
                     .with_path("read", &target)?
                 {
-                    let outcome = keep_data()?;
+                    // Without a next key, this is a late restore of a chain, after `accept-loss`.
+                    let has_advanced = group == GroupId::Aggregator
+                        && has_next_key(&node)
+                        && ImportedBackup::has_advanced(&directory)
+                            .await
+                            .map_err(io::Error::other)
+                            .with_path("read", &target)?;
+                    let outcome = keep_data(has_advanced)?;
                     restore_kept_objects(&node, &directory, ObjectDirectory::new(&path, group))
                         .await?;
                     return Ok(outcome);

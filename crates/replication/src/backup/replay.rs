@@ -3,7 +3,7 @@
 use buttonwood_storage::{ColdSegment, DataDirectory, Store};
 
 use super::CHUNK_BYTES;
-use super::import::find_cold_segment;
+use super::import::{ImportedBackup, find_cold_segment};
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
 use crate::log::{Log, inspect_log};
@@ -40,15 +40,28 @@ pub async fn has_log_entries(directory: &DataDirectory) -> Result<bool, Replicat
     Ok(inspect_log(directory)?.may_have_entries || open_for_reading(directory).await?.2 > 0)
 }
 
+fn open_undamaged_store(directory: &DataDirectory) -> Result<Option<Store>, ReplicationError> {
+    let requires_flush = || Ok(inspect_log(directory)?.has_detached_entries);
+    let (store, damage) = Store::open_or_substitute(directory, requires_flush)?;
+    Ok(damage.is_none().then_some(store))
+}
+
+impl ImportedBackup {
+    /// Returns whether a replica may have appended an irrevocable entry since the import into `directory`.
+    pub async fn has_advanced(directory: &DataDirectory) -> Result<bool, ReplicationError> {
+        let Some(store) = open_undamaged_store(directory)? else { return Ok(true) };
+        let stored = open_log(directory, &store).await?.0.get_history().unwrap_or_default();
+        Ok(stored.has_caught_up && stored.history.is_irrevocable()
+            || stored.previous_history_id.is_some())
+    }
+}
+
 /// Returns the segments of the state's manifest, and those that the log may add to it. Returns none
 /// for a damaged state, which the replica replaces by a peer's.
 pub async fn list_cold_segments(
     directory: &DataDirectory,
 ) -> Result<Vec<ColdSegment>, ReplicationError> {
-    let requires_flush = || Ok(inspect_log(directory)?.has_detached_entries);
-    let (store, None) = Store::open_or_substitute(directory, requires_flush)? else {
-        return Ok(Vec::new());
-    };
+    let Some(store) = open_undamaged_store(directory)? else { return Ok(Vec::new()) };
     let mut segments = store.get_flushed_snapshot().list_cold_segments()?;
     let (log, mut index) = open_log(directory, &store).await?;
     let end_index = get_next_index(log.get_last_id());

@@ -301,6 +301,24 @@ async fn a_chain_that_is_missing_from_the_backup_halts_only_itself() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_forced_recovery_that_misses_a_chain_needs_a_majority_of_the_gateways() {
+    let network = Network::start().await;
+    network.back_up_groups(&[AGGREGATOR]).await;
+    network.restore_groups(&[AGGREGATOR]);
+    wait_until("the aggregator halts", || network.is_halted());
+    let mut unreached = network.cluster.get_deployment().list_nodes();
+    unreached
+        .retain(|node| matches!(node, NodeId::Gateway(_)) || node.get_group() == Some(DESTINATION));
+    network.cluster.kill_nodes(&unreached).unwrap();
+    let accept = format!("accept-loss --force {}", network.add_aggregator_key());
+    let outcome = network.run_operator(&format!("{accept} --timeout-seconds 10"));
+    outcome.expect_error(4, "NOT_READY", "a majority of the gateways");
+    unreached.retain(|node| node.get_chain().is_none());
+    unreached.into_iter().for_each(|node| network.cluster.start_node(node).unwrap());
+    network.run_operator(&accept).expect_json();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn verification_finds_each_damaged_missing_or_foreign_file() {
     let network = Network::start().await;
     let payments = Payments::start(&network);
@@ -477,6 +495,16 @@ async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
     network.start_all_nodes();
     wait_until("the aggregator halts", || network.is_halted());
     network.run(&format!("{BACK_UP} halted")).expect_json();
+    network.kill_all_nodes();
+    network.add_aggregator_key();
+    assert_eq!(restore("earlier").expect_json()["restored_count"], 0);
+    network.start_all_nodes();
+    network.accept_loss();
+    network.withdraw_manually(1).await;
+    network.kill_all_nodes();
+    assert_eq!(restore("earlier").expect_json()["restored_count"], 0);
+    network.run("add-key aggregator --key-file second.key --deployment .").expect_json();
+    restore("earlier").expect_error(2, "DATA_EXISTS", "has made checkpoints since");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
