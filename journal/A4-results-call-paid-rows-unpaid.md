@@ -39,6 +39,7 @@ the source's certified time on. If one exists, rows without a receipt are `unkno
 ## A payout that release 0.2.0 started
 
 A developer, a model, checked these. Their executed rows were always found, since the ids are unchanged. But a killed run's signing has no marker, so a dry run called its row `unpaid` while it could execute.
+`cli/payout_unpaid_row_executes.py` showed that with 0.2.0's executable as its first run.
 
 Now, if the payout's last executed operation has no marker, its other rows are `unknown` for 6 minutes: that release's lifetime, and a minute for the certification that precedes the signing.
 So is a payout of this release that was killed before its first marker.

@@ -10,7 +10,7 @@ other 200 rows and exited 0. A dry run then called all 300 `unpaid`. With a rais
 - A look-up always reads the rows, and asks for the part id at each unpaid row. A run pays the gaps between executed parts, and executes missing guards.
 - Each recovery retires the aggregator's key. A run that sees that starts no further operation, forgets its outcomes, looks them up again and pays what is missing.
 
-**Cost.** Each look-up makes one more call for every 1,000 unpaid rows, and for every 10 batches. A key rotation during a run repeats its look-up. Restoring a guard can need the payout's whole total in the wallet. Without it, the run
+**Cost.** Each look-up makes one more call for every 1,000 unpaid rows, and for every 10 batches. A dry run of 200,000 new rows took 1.5 to 1.8 s in a development build, and 0.8 to 1.0 s in the earlier release build. A key rotation during a run repeats its look-up. Restoring a guard can need the payout's whole total in the wallet. Without it, the run
 exits 4 with `INSUFFICIENT_BALANCE`.
 
 **Not covered.** A signing from before the recovery stays valid for up to 5 minutes, and its marker is void. Until it has executed, nothing on the chain shows it, so `docs/recovery.md` says to wait that long.

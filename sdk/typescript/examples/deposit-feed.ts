@@ -16,6 +16,7 @@ import { type FileHandle, open, readFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { parseArgs } from "node:util";
 import { ButtonwoodError, Client, type Deposit, normalizeAddress } from "@buttonwood/sdk";
+import { createNetworkFetch } from "@buttonwood/sdk/node";
 
 const USAGE =
   "usage: deposit-feed --url URL... --network ID --chain N --wallets-file FILE --journal-file FILE";
@@ -159,7 +160,7 @@ function formatJson(value: object): string {
 async function runFeed(): Promise<never> {
   const { urls, network: networkId, chain, walletsFile, journalFile } = readOptions();
   const wallets = await readWallets(walletsFile);
-  const client = await Client.connect({ urls, networkId });
+  const client = await Client.connect({ urls, networkId, fetch: createNetworkFetch(networkId) });
   const network = client.registry.networkId;
   const journal = await openJournal(journalFile);
   const linePrefix = `${formatJson({ network, chain }).slice(0, -1)},`;

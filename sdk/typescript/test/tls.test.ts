@@ -1,9 +1,10 @@
 // A gateway's self-signed certificate, verified from the network id.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
-import { appendFile, readFile } from "node:fs/promises";
+import { appendFile, readFile, writeFile } from "node:fs/promises";
 import { createServer as createHttpsServer } from "node:https";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { join } from "node:path";
@@ -54,6 +55,26 @@ test("only a server of the pinned network is trusted, at its own address", async
   await once(proxy.listen(0, "127.0.0.2").unref(), "listening");
   const proxyUrl = `https://127.0.0.2:${(proxy.address() as AddressInfo).port}`;
   await assert.rejects(fetch(proxyUrl), /is of the node at/);
+});
+
+test("the deposit feed follows a gateway with a self-signed certificate", async (context) => {
+  const walletsFile = join(devnet.temporaryDirectory, "wallets.txt");
+  const journalFile = join(devnet.temporaryDirectory, "deposits.jsonl");
+  await writeFile(walletsFile, await generateAddress());
+  await writeFile(journalFile, "");
+  const feed = spawn(
+    process.execPath,
+    [
+      ...[join(import.meta.dirname, "../dist/examples/deposit-feed.js"), "--url", url.origin],
+      ...["--network", networkId, "--chain", "0"],
+      ...["--wallets-file", walletsFile, "--journal-file", journalFile],
+    ],
+    { stdio: "inherit" },
+  );
+  context.after(() => feed.kill("SIGKILL"));
+  const hasLine = async () => (await readFile(journalFile, "utf8")).includes("\n");
+  await waitUntil("the genesis line", async () => feed.exitCode !== null || hasLine());
+  assert.ok(await hasLine());
 });
 
 /** A gateway admits 1,000 connections for each client by default. */

@@ -1,6 +1,6 @@
 //! Admits, pauses and resumes chains, sets their quotas, and replaces a member's replica.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::{
@@ -9,7 +9,7 @@ use buttonwood_protocol::{
 };
 
 use super::RegistryAdmin;
-use crate::error::refuse_change;
+use crate::error::{IoContext, refuse_change};
 use crate::files::{CHAIN_GENESIS, PUBLIC_MODE, create_directory, get_parent, replace_file};
 use crate::layout::get_chain_genesis_file;
 use crate::{Admission, AdmissionRequest, Deployment, DeploymentError};
@@ -29,11 +29,18 @@ impl Deployment {
     }
 
     /// Requires that `credential` is not current. Earlier releases saved only the admitted request.
-    fn is_retired_credential(&self, first_key: PublicKey, credential: PublicKey) -> bool {
-        let admitted = AdmissionRequest::read(&self.get_saved_request_path(first_key));
-        let mut replicas = admitted.iter().flat_map(|request| &request.replicas);
-        self.get_retirement_path(credential).exists()
-            || replicas.any(|replica| replica.credential == credential)
+    fn is_retired_credential(
+        &self,
+        first_key: PublicKey,
+        credential: PublicKey,
+    ) -> Result<bool, DeploymentError> {
+        let exists = |path: &Path| path.try_exists().with_path("read", path);
+        let request_path = self.get_saved_request_path(first_key);
+        let is_admitted = |request: AdmissionRequest| {
+            request.replicas.iter().any(|replica| replica.credential == credential)
+        };
+        Ok(exists(&self.get_retirement_path(credential))?
+            || (exists(&request_path)? && is_admitted(AdmissionRequest::read(&request_path)?)))
     }
 
     /// That of an admitted chain follows from its request.
@@ -165,7 +172,7 @@ impl RegistryAdmin {
                     record.node
                 )));
             }
-            if self.deployment.is_retired_credential(request.key, record.credential) {
+            if self.deployment.is_retired_credential(request.key, record.credential)? {
                 return Err(refuse_change(format!(
                     "the request names a credential of {} that has been replaced; use the member's \
                      latest request",

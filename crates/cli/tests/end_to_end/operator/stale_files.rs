@@ -1,5 +1,7 @@
 //! Commands that run on an earlier copy of a directory, or on an earlier request.
 
+use std::fs;
+
 use buttonwood_deployment::create_key_file;
 
 use super::admission::install_admission;
@@ -85,6 +87,13 @@ fn an_earlier_request_gives_no_record_to_a_replaced_credential() {
     for directory in ["before-127.0.0.24", "before-127.0.0.25"] {
         replace_replica(directory).expect_error(3, "CHANGE_REFUSED", "has been replaced");
     }
+
+    // An earlier release's replacement leaves only the saved request as a record of the credential.
+    fs::remove_dir_all(hosts.get_path("deployment/operator/retired-credentials")).unwrap();
+    for entry in fs::read_dir(hosts.get_path("deployment/operator/requests")).unwrap() {
+        fs::write(entry.unwrap().path(), "[").unwrap();
+    }
+    replace_replica("before-127.0.0.24").expect_error(5, "CONFIG_MALFORMED", "operator/requests");
 }
 
 #[test]
