@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use buttonwood_client::ErrorCode;
+use buttonwood_client::messages::chain::WITHDRAWAL_LEASE_DURATION;
 use buttonwood_deployment::{AdmissionRequest, Publication, RegistryAdmin};
 use buttonwood_protocol::{
     ChainId, CheckerId, KeyHolder, PublicKey, Quota, Registry, TokenId, TokenListing,
@@ -177,9 +178,21 @@ pub async fn run_command(
     if let OperatorCommand::Registry = arguments.command {
         return Ok(describe_registry(admin.get_registry()));
     }
+    let closed_chain = match arguments.command {
+        OperatorCommand::CloseChain { chain } => Some(chain),
+        _ => None,
+    };
     let mut report = apply_change(admin, arguments.command).await?;
+    let lease_expiry = tokio::time::sleep(WITHDRAWAL_LEASE_DURATION);
     report["registry_version"] = admin.get_registry().get_version().0.into();
-    Ok(add_publication(report, admin.publish().await))
+    let publication = admin.publish().await;
+    let mut unreached_chains =
+        publication.unreached_nodes.keys().filter_map(|node| node.get_chain());
+    if closed_chain.is_some_and(|closed| unreached_chains.any(|chain| chain != closed)) {
+        // A sequencer that has missed the push admits withdrawals to the closed chain until then.
+        lease_expiry.await;
+    }
+    Ok(add_publication(report, publication))
 }
 
 pub fn add_publication(mut report: Value, publication: Publication) -> Value {

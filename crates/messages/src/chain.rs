@@ -37,6 +37,8 @@ pub const MAX_BATCH_OUTPUTS: usize = 10_000;
 /// A chain answers every call within this time, if only with a retriable error. It covers an epoch
 /// at a fixed 10 s cadence.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A sequencer admits withdrawals for this long after the aggregator has confirmed its registry.
+pub const WITHDRAWAL_LEASE_DURATION: Duration = Duration::from_secs(5);
 
 /// Returns whether one batch can hold this many operations and outputs.
 #[inline]

@@ -144,6 +144,7 @@ async fn submit_headers(
     sequencer.time.lock().merge_reply(ConfirmedTime {
         time_ms,
         max_time_ms,
+        registry_version: reply.quota.registry_version,
         requested_at,
         received_at,
     });

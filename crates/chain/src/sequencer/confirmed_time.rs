@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::RegistryVersion;
 use buttonwood_runtime::LocalTime;
 
 /// An older confirmation admits no operation. It outlasts an election of the aggregator's leader.
@@ -18,6 +19,8 @@ pub struct ConfirmedTime {
     pub time_ms: u64,
     /// The latest that the true time may have been at that checkpoint. One clock can raise it.
     pub max_time_ms: u64,
+    /// At least the aggregator's version at `requested_at`.
+    pub registry_version: RegistryVersion,
     /// At or before the start of the call that returned `time_ms`.
     pub requested_at: LocalTime,
     pub received_at: LocalTime,
@@ -100,6 +103,7 @@ mod tests {
             let confirmed = ConfirmedTime {
                 time_ms: 1_000,
                 max_time_ms: 1_000,
+                registry_version: RegistryVersion(0),
                 requested_at: start,
                 received_at,
             };

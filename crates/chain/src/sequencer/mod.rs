@@ -89,6 +89,8 @@ pub struct Sequencer {
     time: Mutex<ConfirmedTime>,
     /// Held while the aggregator is asked for the time.
     time_renewal: tokio::sync::Mutex<()>,
+    /// The cached registry has every change that the aggregator committed before this time.
+    registry_confirmed_at: Mutex<Option<buttonwood_runtime::LocalTime>>,
     shell: Shell,
 }
 
@@ -125,6 +127,7 @@ impl Sequencer {
             refusal,
             time: Mutex::new(time),
             time_renewal: Default::default(),
+            registry_confirmed_at: Mutex::default(),
             chain,
         }))
     }

@@ -99,8 +99,13 @@ impl Call<'_> {
         mut operations: Vec<SignedOperation>,
         received_at: Instant,
     ) -> Result<OperationDecisions, ApiError> {
-        let registry_error = self.fetch_destinations(&operations).await.err();
+        let mut registry_error = self.fetch_destinations(&operations).await.err();
         self.sequencer.renew_time().await;
+        if registry_error.is_none()
+            && operations.iter().any(|signed| !signed.operation.get_outputs().is_empty())
+        {
+            registry_error = self.sequencer.confirm_withdrawal_lease().await.err();
+        }
         let (operation_count, mut all) = (operations.len(), OperationDecisions::default());
         let (mut pending_jobs, mut failure) = (Vec::new(), None);
         loop {

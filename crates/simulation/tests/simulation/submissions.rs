@@ -3,6 +3,7 @@
 use buttonwood_chain::EpochCadence;
 use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainService, ClientId, ClientRequest, SubmitOperations,
+    WITHDRAWAL_LEASE_DURATION,
 };
 use buttonwood_messages::{Call, ErrorCode};
 use buttonwood_protocol::{
@@ -114,4 +115,22 @@ fn only_other_wallets_overtake_a_withdrawal_that_waits_for_quota() {
     });
     let refusal = Some(ErrorCode::QuotaExceeded);
     assert_eq!(submit_batch(cluster, operations), [refusal, None, refusal, refusal]);
+}
+
+#[test]
+fn a_chain_that_misses_the_push_of_a_closure_refuses_withdrawals_after_its_lease() {
+    let mut configuration = Configuration::new(1);
+    configuration.chains[SOURCE.0 as usize].epoch_cadence = EpochCadence::Fixed;
+    let cluster = &mut Cluster::start(configuration);
+    // The second receipt marks the start of a slot.
+    (0..2).for_each(|_| _ = measure_withdrawal_ms(cluster, 1));
+    let signed = cluster.run_as_operator("closing the destination", |client| async move {
+        for version in [1, 2].map(RegistryVersion) {
+            let change = RegistryChange::SetChainActive { chain: DESTINATION, is_active: false };
+            client.update_registry(version, change).await;
+        }
+        tokio::time::sleep(WITHDRAWAL_LEASE_DURATION).await;
+        sign_withdrawal(&client, 1, ClaimMode::Automatic)
+    });
+    assert_eq!(submit_operation(cluster, &signed), Some(ErrorCode::InvalidDestination));
 }

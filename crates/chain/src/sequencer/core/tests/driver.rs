@@ -408,6 +408,7 @@ impl Driver {
         let time = ConfirmedTime {
             time_ms: network.genesis.time_ms,
             max_time_ms: network.genesis.time_ms,
+            registry_version: network.registry.get_version(),
             requested_at: now,
             received_at: now,
         };
