@@ -36,7 +36,7 @@ A sequencer with a problem now asks for the halt every second.
 
 **A regression.** Checkpoints that earlier releases archived had no hash row. A later tester showed that one claim under such a checkpoint stalled its whole chain while the object store
 was down (`leads/old_claim_stalls_chain_without_store.py`). The leader now backfills those rows with a new stored command, 2,048 checkpoints at a time. The stall remains possible until
-that has finished, which needs the store. Its test is `the_backfill_stores_the_hash_prefixes_of_an_earlier_release`.
+that has finished, which needs the store. Its test is `the_backfill_stores_the_hashes_of_an_earlier_release`.
 
 **Why the checks missed it.** The simulation restored one group at a time, so a surviving chain always reported the loss. Its forged claims were cut off
 from the aggregator until the rotation, and a certified one was an accepted limit.

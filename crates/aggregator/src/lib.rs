@@ -102,7 +102,7 @@ pub async fn start(
     let clocks = ReplicaClocks::start(endpoint, index);
     tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
     if endpoint.get_host().get_object_store().is_some() {
-        tokio::spawn(aggregator.clone().backfill_prefixes());
+        tokio::spawn(aggregator.clone().backfill_hashes());
     }
     aggregator.clone().start_serving(endpoint);
     tokio::spawn(replica.clone().use_leader_check(Arc::new(CallerCheck::new(&context))));

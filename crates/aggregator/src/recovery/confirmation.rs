@@ -19,12 +19,12 @@ const BACKFILL_INTERVAL: Duration = Duration::from_millis(20);
 const BACKFILL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Aggregator {
-    /// Whenever this replica signs, it continues to commit the hash prefixes that earlier releases
+    /// Whenever this replica signs, it continues to commit the hashes that earlier releases
     /// did not store. Returns once none is missing.
-    pub async fn backfill_prefixes(self: Arc<Self>) {
+    pub async fn backfill_hashes(self: Arc<Self>) {
         let mut commits = self.time_report.subscribe();
         while commits.wait_for(Option::is_some).await.is_ok() {
-            match self.commit_prefix_batch().await {
+            match self.commit_hash_batch().await {
                 Ok(false) => return,
                 Ok(true) => sleep(BACKFILL_INTERVAL).await,
                 Err(_) => sleep(BACKFILL_RETRY_INTERVAL).await,
@@ -33,11 +33,11 @@ impl Aggregator {
     }
 
     /// Returns whether there was a batch.
-    async fn commit_prefix_batch(&self) -> Result<bool, AggregatorError> {
-        let Some(batch) = self.read_applied(CheckpointReader::plan_prefix_batch).await? else {
+    async fn commit_hash_batch(&self) -> Result<bool, AggregatorError> {
+        let Some(batch) = self.read_applied(CheckpointReader::plan_hash_batch).await? else {
             return Ok(false);
         };
-        let command = RecoveryCommand::StorePrefixes(batch).to_bytes();
+        let command = RecoveryCommand::StoreHashes(batch).to_bytes();
         self.replica.propose(command.into()).await.map_err(build_redirect)?;
         Ok(true)
     }

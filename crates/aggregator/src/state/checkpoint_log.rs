@@ -13,13 +13,6 @@ use super::tables::Key;
 pub const BLOCK_CHECKPOINTS: u64 = 64;
 const IS_STORED: &str = "a checksummed record has the format in which it was stored";
 
-/// Identifies a checkpoint among those of its sequence that an aggregator key has signed.
-pub type HashPrefix = [u8; 8];
-
-pub fn compute_hash_prefix(checkpoint: &Checkpoint) -> HashPrefix {
-    *checkpoint.compute_hash().first_chunk().expect("a hash has 32 bytes")
-}
-
 #[derive(BorshSerialize, BorshDeserialize)]
 struct CheckpointBlock {
     first_sequence: u64,
@@ -93,8 +86,8 @@ pub fn stage_checkpoint(store: &mut Store, signed: &SignedCheckpoint) {
     assert!(block.list_checkpoints() == checkpoints, "each checkpoint names its predecessor");
     let location = store.append_record(&encode(&block));
     Key::CheckpointBlock { last_sequence }.write_value(store, &location);
-    let prefixes = Vec::from_iter(checkpoints.iter().map(|it| compute_hash_prefix(&it.checkpoint)));
-    Key::BlockHashPrefixes { last_sequence }.write_value(store, &prefixes);
+    let hashes = Vec::from_iter(checkpoints.iter().map(|it| it.checkpoint.compute_hash()));
+    Key::BlockHashes { last_sequence }.write_value(store, &hashes);
     keys.iter().for_each(|key| key.delete_value(store));
 }
 
@@ -114,19 +107,31 @@ pub fn retain_checkpoint(store: &mut Store, sequence: u64, end_offset: u64) {
 }
 
 /// Returns whether `checkpoint` is in its block, without a read of the archive. Returns `false` too
-/// if that block has no hash prefixes.
-pub fn matches_hash_prefix(
-    view: &StoreView,
-    checkpoint: &Checkpoint,
-) -> Result<bool, StorageError> {
-    let Some(last_sequence) = checkpoint.sequence.checked_next_multiple_of(BLOCK_CHECKPOINTS)
-    else {
-        return Ok(false);
+/// if that block has no hashes.
+pub fn matches_local_hash(view: &StoreView, checkpoint: &Checkpoint) -> Result<bool, StorageError> {
+    let hashes = read_local_hashes(view, checkpoint.sequence)?;
+    Ok(hashes.is_some_and(|hashes| hashes[0] == checkpoint.compute_hash()))
+}
+
+/// Returns the hash of checkpoint `sequence` and of the later ones in its block, if a row has them.
+fn read_local_hashes(view: &StoreView, sequence: u64) -> Result<Option<Vec<Hash>>, StorageError> {
+    let Some(last_sequence) = sequence.checked_next_multiple_of(BLOCK_CHECKPOINTS) else {
+        return Ok(None);
     };
-    let prefixes: Vec<HashPrefix> =
-        Key::BlockHashPrefixes { last_sequence }.try_read_value(view)?.unwrap_or_default();
-    let prefix = prefixes.into_iter().nth_back((last_sequence - checkpoint.sequence) as usize);
-    Ok(prefix.is_some_and(|prefix| prefix == compute_hash_prefix(checkpoint)))
+    let mut hashes: Vec<Hash> =
+        Key::BlockHashes { last_sequence }.try_read_value(view)?.unwrap_or_default();
+    let index = hashes.len().checked_sub((last_sequence - sequence) as usize + 1);
+    Ok(index.map(|index| hashes.split_off(index)))
+}
+
+/// Returns the hash of stored checkpoint `sequence`, followed by those of any number of its successors.
+/// It reads the archive only where the backfill is incomplete.
+pub fn read_checkpoint_hashes(view: &StoreView, sequence: u64) -> Result<Vec<Hash>, StorageError> {
+    if let Some(hashes) = read_local_hashes(view, sequence)? {
+        return Ok(hashes);
+    }
+    let checkpoints = read_checkpoints(view, sequence)?;
+    Ok(checkpoints.iter().map(|signed| signed.checkpoint.compute_hash()).collect())
 }
 
 /// Returns stored checkpoint `sequence`, followed by the later ones that are in its record.

@@ -14,7 +14,7 @@ use buttonwood_runtime::Host;
 use buttonwood_storage::{StorageError, StoreView};
 
 use super::chain_entry::CertifiedHeader;
-use super::checkpoint_log::{matches_hash_prefix, read_checkpoints};
+use super::checkpoint_log::{matches_local_hash, read_checkpoint_hashes, read_checkpoints};
 use super::key_log::MIN_STORED_LEVEL;
 use super::tables::Key;
 
@@ -87,14 +87,14 @@ impl CheckpointReader {
         })
     }
 
-    /// Returns the first of `checkpoints` that the log lacks. One with a stored hash prefix needs no
+    /// Returns the first of `checkpoints` that the log lacks. One with a stored hash needs no
     /// object store, so that an old claim does not stall its chain while that is down.
     pub fn find_missing_checkpoint(
         &self,
         checkpoints: &[SignedCheckpoint],
     ) -> Result<Option<SignedCheckpoint>, AggregatorError> {
         for signed in checkpoints {
-            let is_in_block = matches_hash_prefix(&self.store, &signed.checkpoint);
+            let is_in_block = matches_local_hash(&self.store, &signed.checkpoint);
             if !is_in_block.map_err(report_read_failure)? && self.lacks_checkpoint(signed)? {
                 return Ok(Some(*signed));
             }
@@ -126,9 +126,8 @@ impl CheckpointReader {
     ) -> Result<Vec<Hash>, StorageError> {
         let (mut leaves, count) = (Vec::new(), (indexes.end - indexes.start) as usize);
         while leaves.len() < count {
-            let checkpoints =
-                read_checkpoints(&self.store, log.start + indexes.start + leaves.len() as u64)?;
-            let hashes = checkpoints.iter().map(|signed| signed.checkpoint.compute_hash());
+            let sequence = log.start + indexes.start + leaves.len() as u64;
+            let hashes = read_checkpoint_hashes(&self.store, sequence)?.into_iter();
             let hashes = hashes.take(count - leaves.len());
             leaves.extend(hashes.map(|hash| hash_retired_checkpoint_leaf(&hash)));
         }

@@ -4,8 +4,8 @@ mod activity;
 mod chain_entry;
 mod checkpoint_log;
 mod checkpoint_reader;
+mod hash_backfill;
 mod key_log;
-mod prefix_backfill;
 mod proposal;
 mod quota;
 mod recovery;
@@ -28,7 +28,7 @@ use buttonwood_storage::Store;
 
 pub use self::chain_entry::{CertifiedHeader, ChainEntry};
 #[cfg(test)]
-pub use self::checkpoint_log::matches_hash_prefix;
+pub use self::checkpoint_log::matches_local_hash;
 pub use self::checkpoint_reader::{CheckpointReader, StoredRead};
 use self::key_log::KeyLogs;
 pub use self::proposal::Proposal;

@@ -5,7 +5,7 @@ use buttonwood_messages::recovery::{AcceptedLoss, Halt, RecoveryStatus};
 use buttonwood_protocol::{PublicKey, RegistryEntry, RegistryVersion, Signature, decode, encode};
 use buttonwood_storage::Store;
 
-use super::prefix_backfill::PrefixBatch;
+use super::hash_backfill::HashBatch;
 use super::tables::Key;
 use super::{AggregatorState, Proposal};
 
@@ -39,7 +39,7 @@ pub enum RecoveryCommand {
         loss_accepted_at_ms: u64,
     },
     /// It concerns no halt and no registry entry, so its output is `false`.
-    StorePrefixes(PrefixBatch),
+    StoreHashes(HashBatch),
 }
 
 impl RecoveryCommand {
@@ -87,7 +87,7 @@ impl AggregatorState {
                 }
                 self.recovery.halt = Some(halt);
             }
-            RecoveryCommand::StorePrefixes(batch) => {
+            RecoveryCommand::StoreHashes(batch) => {
                 batch.write_to(store);
                 return false;
             }

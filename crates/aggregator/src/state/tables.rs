@@ -27,9 +27,9 @@ pub enum Key {
     CheckpointBlock { last_sequence: u64 },
     /// The `Vec<Hash>` of the peaks of the current key's log. Absent in the data of release 0.1.0.
     LogPeaks,
-    /// The `Vec<HashPrefix>` of a `CheckpointBlock`. Those of earlier releases are backfilled.
-    BlockHashPrefixes { last_sequence: u64 },
-    /// The last sequence whose hash prefix is backfilled, or `u64::MAX` once all are.
+    /// The `Vec<Hash>` of a `CheckpointBlock`. Those of earlier releases are backfilled.
+    BlockHashes { last_sequence: u64 },
+    /// The last sequence whose hash is backfilled, or `u64::MAX` once all are.
     BackfillCursor,
     /// The `Vec<AcceptedLoss>` before the last. Absent until the second loss.
     EarlierLosses,
@@ -53,9 +53,7 @@ impl Key {
             Self::LogPeaks => vec![22],
             Self::BackfillCursor => vec![24],
             Self::EarlierLosses => vec![25],
-            Self::BlockHashPrefixes { last_sequence } => {
-                encode(&(23u8, last_sequence.to_be_bytes()))
-            }
+            Self::BlockHashes { last_sequence } => encode(&(23u8, last_sequence.to_be_bytes())),
         }
     }
 

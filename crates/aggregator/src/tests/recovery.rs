@@ -6,7 +6,7 @@ use buttonwood_protocol::*;
 
 use super::fixture::*;
 use crate::signer::Signer;
-use crate::state::{Proposal, RecoveryCommand, matches_hash_prefix};
+use crate::state::{Proposal, RecoveryCommand, matches_local_hash};
 
 const EVIDENCE: Halt = Halt::UnknownCheckpoint { sequence: 9 };
 
@@ -121,23 +121,21 @@ fn a_revert_pins_the_cut_instead_of_a_lost_rotation_and_survives_a_reload() {
 }
 
 #[test]
-fn the_backfill_stores_the_hash_prefixes_of_an_earlier_release() {
+fn the_backfill_stores_the_hashes_of_an_earlier_release() {
     let mut leader = Leader::new();
     let build_proposal = |index| Proposal { is_serial: index < 2_100, ..Proposal::default() };
     let checkpoints =
         Vec::from_iter((0..2_200).map(|index| leader.commit_proposal(build_proposal(index))));
     let count_matches = |leader: &Leader| {
         let view = leader.store.get_view();
-        checkpoints[..2_099].iter().filter(|it| matches_hash_prefix(&view, it).unwrap()).count()
+        checkpoints[..2_099].iter().filter(|it| matches_local_hash(&view, it).unwrap()).count()
     };
     for expected_count in [0, 2_047] {
         assert_eq!(count_matches(&leader), expected_count);
-        let batch = leader.build_view().reader.plan_prefix_batch().unwrap().unwrap();
-        leader
-            .state
-            .apply_recovery_command(&mut leader.store, RecoveryCommand::StorePrefixes(batch));
+        let batch = leader.build_view().reader.plan_hash_batch().unwrap().unwrap();
+        leader.state.apply_recovery_command(&mut leader.store, RecoveryCommand::StoreHashes(batch));
         leader.reload_state();
     }
     assert_eq!(count_matches(&leader), 2_099);
-    assert!(leader.build_view().reader.plan_prefix_batch().unwrap().is_none());
+    assert!(leader.build_view().reader.plan_hash_batch().unwrap().is_none());
 }

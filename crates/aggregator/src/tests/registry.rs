@@ -248,3 +248,24 @@ fn a_block_is_written_after_an_offload_has_retained_a_checkpoint_of_the_first_re
     leader.reload_state();
     assert_eq!(leader.read_inclusions(ChainId(0)), expected);
 }
+
+#[test]
+fn retirement_proofs_need_no_archive_record() {
+    let mut leader = Leader::new();
+    for _ in 0..300 {
+        leader.commit_proposal(Proposal::default());
+    }
+    leader.commit_change(build_rotation(NEXT_AGGREGATOR_SEED));
+    let read_proofs = |leader: &mut Leader| {
+        let reader = leader.build_view().reader;
+        Vec::from_iter((1..=300).map(|sequence| {
+            let leaves = reader.read_retirement_range(sequence).unwrap().leaves;
+            (reader.read_retirement_proof(sequence).unwrap(), leaves)
+        }))
+    };
+    let expected = read_proofs(&mut leader);
+    let last_record = leader.store.append_record(&[0]);
+    leader.store.discard_archive_before(last_record);
+    leader.reload_state();
+    assert_eq!(read_proofs(&mut leader), expected);
+}

@@ -1,30 +1,31 @@
-//! Adds the hash prefixes of the checkpoints that releases 0.1.0 and 0.2.0 have archived.
+//! Adds the hashes of the checkpoints that releases 0.1.0 and 0.2.0 have archived.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::aggregator::AggregatorError;
+use buttonwood_protocol::Hash;
 use buttonwood_storage::{StorageError, Store};
 
 use super::CheckpointReader;
-use super::checkpoint_log::{BLOCK_CHECKPOINTS, HashPrefix, compute_hash_prefix, read_checkpoints};
+use super::checkpoint_log::{BLOCK_CHECKPOINTS, read_checkpoints};
 use super::checkpoint_reader::report_read_failure;
 use super::tables::Key;
 
 const BATCH_CHECKPOINTS: u64 = 32 * BLOCK_CHECKPOINTS;
 
-/// The prefixes of the whole blocks that follow checkpoint `after_sequence`.
+/// The hashes of the whole blocks that follow checkpoint `after_sequence`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct PrefixBatch {
+pub struct HashBatch {
     after_sequence: u64,
-    prefixes: Vec<HashPrefix>,
+    hashes: Vec<Hash>,
     is_last: bool,
 }
 
-impl PrefixBatch {
+impl HashBatch {
     pub(super) fn write_to(&self, store: &mut Store) {
         let mut last_sequence = self.after_sequence;
-        for prefixes in self.prefixes.chunks(BLOCK_CHECKPOINTS as usize) {
+        for hashes in self.hashes.chunks(BLOCK_CHECKPOINTS as usize) {
             last_sequence += BLOCK_CHECKPOINTS;
-            Key::BlockHashPrefixes { last_sequence }.write_value(store, &prefixes);
+            Key::BlockHashes { last_sequence }.write_value(store, &hashes);
         }
         Key::BackfillCursor
             .write_value(store, &if self.is_last { u64::MAX } else { last_sequence });
@@ -32,14 +33,14 @@ impl PrefixBatch {
 }
 
 impl CheckpointReader {
-    /// Returns `None` once every block has its prefixes.
-    pub fn plan_prefix_batch(&self) -> Result<Option<PrefixBatch>, AggregatorError> {
-        self.read_prefix_batch().map_err(report_read_failure)
+    /// Returns `None` once every block has its hashes.
+    pub fn plan_hash_batch(&self) -> Result<Option<HashBatch>, AggregatorError> {
+        self.read_hash_batch().map_err(report_read_failure)
     }
 
-    fn read_prefix_batch(&self) -> Result<Option<PrefixBatch>, StorageError> {
-        let first_row = Key::BlockHashPrefixes { last_sequence: BLOCK_CHECKPOINTS };
-        let first_row: Vec<HashPrefix> = first_row.try_read_value(&self.store)?.unwrap_or_default();
+    fn read_hash_batch(&self) -> Result<Option<HashBatch>, StorageError> {
+        let first_row = Key::BlockHashes { last_sequence: BLOCK_CHECKPOINTS };
+        let first_row: Vec<Hash> = first_row.try_read_value(&self.store)?.unwrap_or_default();
         let after_sequence = match Key::BackfillCursor.try_read_value(&self.store)? {
             Some(sequence) => sequence,
             // No earlier release has archived a checkpoint.
@@ -49,12 +50,12 @@ impl CheckpointReader {
         let archived_count = self.unarchived.first().map_or(0, |it| it.checkpoint.sequence - 1);
         let end_sequence = archived_count - archived_count % BLOCK_CHECKPOINTS;
         let count = end_sequence.saturating_sub(after_sequence).min(BATCH_CHECKPOINTS);
-        let mut prefixes = Vec::new();
-        while (prefixes.len() as u64) < count {
-            let record = read_checkpoints(&self.store, after_sequence + 1 + prefixes.len() as u64)?;
-            prefixes.extend(record.iter().map(|signed| compute_hash_prefix(&signed.checkpoint)));
+        let mut hashes = Vec::new();
+        while (hashes.len() as u64) < count {
+            let record = read_checkpoints(&self.store, after_sequence + 1 + hashes.len() as u64)?;
+            hashes.extend(record.iter().map(|signed| signed.checkpoint.compute_hash()));
         }
         let is_last = after_sequence + count == end_sequence;
-        Ok((count > 0).then_some(PrefixBatch { after_sequence, prefixes, is_last }))
+        Ok((count > 0).then_some(HashBatch { after_sequence, hashes, is_last }))
     }
 }
