@@ -63,7 +63,7 @@ fn build_token_key(kind: KeyKind, token: TokenId) -> u128 {
 impl BalanceTree {
     /// Returns a tree that can be read with the present node source.
     pub fn copy_unstored(&mut self) -> Self {
-        Self(self.0.copy_range(0..=u128::MAX))
+        Self(self.0.copy_ranges(&[0..=u128::MAX]))
     }
 
     pub fn compute_root(&mut self) -> Hash {

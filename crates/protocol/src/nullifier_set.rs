@@ -42,10 +42,12 @@ fn build_gap_key(source: ChainId, end: Position) -> u128 {
 }
 
 impl NullifierSet {
-    /// Returns a set in which the gaps of `source` can be found with the present node source.
-    pub fn copy_source(&mut self, source: ChainId) -> Self {
-        let [first, last] = [Position(0), Gap::OPEN_END].map(|end| build_gap_key(source, end));
-        Self(self.0.copy_range(first..=last))
+    /// Returns a set on which [`Self::find_gap`] works for the ascending `positions` of `source`, with
+    /// the present node source. Each position must be below [`Gap::OPEN_END`].
+    pub fn copy_source(&mut self, source: ChainId, positions: &[Position]) -> Self {
+        let ends = positions.iter().map(|position| position.next()).chain([Gap::OPEN_END]);
+        let keys = ends.map(|end| build_gap_key(source, end));
+        Self(self.0.copy_ranges(&Vec::from_iter(keys.map(|key| key..=key))))
     }
 
     /// Returns the first gap of `source` that ends after `position`.

@@ -26,7 +26,36 @@ fn find_gap(set: &mut NullifierSet, source: u32, position: u64) -> Gap {
     set.find_gap(ChainId(source), Position(position), &NoSource).unwrap()
 }
 
+#[test]
+fn a_copy_omits_the_gaps_of_other_positions() {
+    let mut set = NullifierSet::default();
+    (0..2_000)
+        .step_by(2)
+        .for_each(|position| spend_range(&mut set, 0, position, position).unwrap());
+    let mut copy = set.copy_source(ChainId(0), &[Position(701)]);
+    let is_readable =
+        |position: &u64| copy.find_gap(ChainId(0), Position(*position), &NoSource).is_ok();
+    let readable = Vec::from_iter((0..2_000).filter(is_readable));
+    assert!(readable.contains(&701) && readable.len() < 50, "{} positions", readable.len());
+}
+
 proptest! {
+    #[test]
+    fn a_copy_has_the_gap_of_each_of_its_positions(
+        claims in prop::collection::btree_set((0..3u32, generate_position()), 0..120),
+        positions in prop::collection::btree_set(generate_position(), 0..8),
+    ) {
+        let mut set = NullifierSet::default();
+        for (source, position) in claims.into_iter().filter(|claim| claim.1 < u64::MAX) {
+            spend_range(&mut set, source, position, position).unwrap();
+        }
+        let positions = Vec::from_iter(positions.range(..u64::MAX).copied().map(Position));
+        let mut copy = set.copy_source(ChainId(1), &positions);
+        for Position(position) in positions {
+            prop_assert_eq!(find_gap(&mut copy, 1, position), find_gap(&mut set, 1, position));
+        }
+    }
+
     #[test]
     fn no_position_is_spent_twice_whatever_range_start_a_source_gives(
         claims in prop::collection::vec((0..3u32, generate_position(), generate_position(), 0..3u64, any::<bool>()), 0..120),

@@ -203,8 +203,9 @@ impl Call<'_> {
         }
         self.confirm_recency().await?;
         let lookup_count = positions.len().min(MAX_CALL_GAP_LOOKUPS);
+        let copied_positions = positions.clone();
         let copy_set = |machine: &mut ChainMachine| {
-            (machine.copy_nullifiers(source), machine.get_header().height)
+            (machine.copy_nullifiers(source, &copied_positions), machine.get_header().height)
         };
         let filtered = self.epochs.read_map(
             self.client,

@@ -170,9 +170,9 @@ impl ChainMachine {
         self.state.balances.copy_unstored()
     }
 
-    /// Likewise returns the nullifier set of `source`.
-    pub fn copy_nullifiers(&mut self, source: ChainId) -> NullifierSet {
-        self.state.nullifiers.copy_source(source)
+    /// Likewise returns the nullifier set for the ascending `positions` of `source`.
+    pub fn copy_nullifiers(&mut self, source: ChainId, positions: &[Position]) -> NullifierSet {
+        self.state.nullifiers.copy_source(source, positions)
     }
 
     pub fn get_holding(&mut self, store: &Store, token: TokenId) -> Amount {

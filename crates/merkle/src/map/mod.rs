@@ -109,10 +109,10 @@ impl MerkleMap {
         Ok(())
     }
 
-    /// Returns a map on which `keys` can be read with this map's present node source. It copies only
-    /// the nodes above them that the source lacks.
-    pub fn copy_range(&mut self, keys: RangeInclusive<u128>) -> Self {
-        Self { root: self.root.as_mut().map(|root| root.copy_unstored(&keys)), ..Self::default() }
+    /// Returns a map on which each key of the ascending `ranges`, and its successor, can be read with
+    /// this map's present node source. It copies only the nodes above them that the source lacks.
+    pub fn copy_ranges(&mut self, ranges: &[RangeInclusive<u128>]) -> Self {
+        Self { root: self.root.as_mut().map(|root| root.copy_unstored(ranges)), ..Self::default() }
     }
 
     /// Lists the entries that are in memory.

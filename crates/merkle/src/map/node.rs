@@ -91,17 +91,28 @@ impl Node {
         Self::Loaded(Box::new(node))
     }
 
-    pub fn copy_unstored(&mut self, keys: &RangeInclusive<u128>) -> Self {
+    /// The starts of `ranges` ascend, and so do their ends.
+    pub fn copy_unstored(&mut self, ranges: &[RangeInclusive<u128>]) -> Self {
         let hash = self.compute_hash();
         match self {
-            Self::Loaded(node) if !node.is_stored => match node.content {
-                Content::Branch { split, ref mut children }
-                    if is_under_branch(split, split.clamp(*keys.start(), *keys.end())) =>
-                {
-                    let children = children.each_mut().map(|child| child.copy_unstored(keys));
+            Self::Loaded(node) if !node.is_stored && !ranges.is_empty() => match node.content {
+                Content::Branch { split, children: [ref mut left, ref mut right] } => {
+                    let mask = get_suffix_mask(split);
+                    let ranges =
+                        &ranges[..ranges.partition_point(|it| *it.start() <= split | mask)];
+                    let left_end = ranges.partition_point(|it| *it.start() < split);
+                    let mut right_start = ranges.partition_point(|it| *it.end() < split);
+                    // The successor of a key within the left child may be the right one's first entry.
+                    if ranges[..right_start].last().is_some_and(|it| *it.end() > split & !mask) {
+                        right_start -= 1;
+                    }
+                    let children = [
+                        left.copy_unstored(&ranges[..left_end]),
+                        right.copy_unstored(&ranges[right_start..]),
+                    ];
                     Self::new(Content::Branch { split, children })
                 }
-                _ => Self::from_stored(hash, node.compute_stored_form()),
+                Content::Leaf { .. } => Self::from_stored(hash, node.compute_stored_form()),
             },
             _ => Self::Pruned(hash),
         }
