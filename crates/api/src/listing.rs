@@ -3,12 +3,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buffa::EnumValue;
+use buttonwood_merkle::hash_parts;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::listing::{
-    BalanceTreePage, EntryKind, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
+    BalanceTreePage, EntryId, EntryKind, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
 };
 use buttonwood_protocol::{
-    Address, ChainId, Height, Payment, Position, TokenSupply, decode, encode,
+    Address, ChainId, Hash, Height, Payment, Position, TokenSupply, decode, encode,
 };
 
 use crate::field::{
@@ -62,6 +63,33 @@ pub fn parse_page_token<T: BorshDeserialize>(text: &str) -> Result<Option<T>, Ap
     text.map(|text| parse(text).ok_or_else(refuse)).transpose()
 }
 
+/// What a page token of `ListHistory` requires the chain to hold still. After a recovery, the chain
+/// gives the ids of the discarded entries to others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryAnchor {
+    /// The hash of the entry that the token's id names.
+    Entry(Hash),
+    /// For a token whose id names no entry.
+    Epoch { height: Height, header_hash: Hash },
+}
+
+impl HistoryAnchor {
+    pub fn from_entry(entry: &HistoryEntry) -> Self {
+        Self::Entry(hash_parts(&[&encode(entry)]))
+    }
+}
+
+pub fn format_checked_page_token(entry: &HistoryEntry) -> String {
+    format_page_token(Some((entry.id, HistoryAnchor::from_entry(entry))))
+}
+
+/// An entry's `page_token` has no anchor, because released clients parse it as an id.
+pub fn parse_history_token(
+    text: &str,
+) -> Result<(Option<EntryId>, Option<HistoryAnchor>), ApiError> {
+    parse_page_token(text).map(Option::unzip).or_else(|_| Ok((parse_page_token(text)?, None)))
+}
+
 pub fn describe_order(order: Order) -> EnumValue<proto::Order> {
     match order {
         Order::NewestFirst => proto::Order::ORDER_NEWEST_FIRST.into(),
@@ -100,6 +128,7 @@ impl From<&HistoryEntry> for proto::HistoryEntry {
     fn from(entry: &HistoryEntry) -> Self {
         Self {
             page_token: format_page_token(Some(entry.id)),
+            checked_page_token: format_checked_page_token(entry),
             kind: describe_entry_kind(entry.kind),
             height: Some(entry.height.0),
             timestamp_ms: Some(entry.timestamp_ms),

@@ -4,7 +4,7 @@
 
 use buttonwood_api::field::{decode_field, require_field};
 pub use buttonwood_api::listing::{TransferMatch, UnclaimedTransfer};
-use buttonwood_api::listing::{describe_entry_kind, describe_order, format_page_token};
+use buttonwood_api::listing::{describe_entry_kind, describe_order, format_checked_page_token};
 use buttonwood_api::proto;
 pub use buttonwood_messages::listing::{
     EntryKind, EpochSummary, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
@@ -30,9 +30,10 @@ pub struct PageRequest {
 }
 
 impl PageRequest {
-    /// Returns the request for the history that follows `entry`, in either order.
+    /// Returns the request for the history that follows `entry`, in either order. It fails with
+    /// `NotFound` if a recovery has discarded `entry`.
     pub fn after_entry(entry: &HistoryEntry) -> Self {
-        Self { size: None, token: Some(format_page_token(Some(entry.id))) }
+        Self { size: None, token: Some(format_checked_page_token(entry)) }
     }
 
     fn get_token(&self) -> String {

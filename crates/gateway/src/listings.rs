@@ -4,12 +4,16 @@ use buttonwood_api::field::{
     check_length, encode_field, parse_address, parse_chain, parse_optional_height,
 };
 use buttonwood_api::listing::{
-    format_page_token, parse_entry_kind, parse_order, parse_page_size, parse_page_token,
+    HistoryAnchor, format_checked_page_token, format_page_token, parse_entry_kind,
+    parse_history_token, parse_order, parse_page_size, parse_page_token,
 };
 use buttonwood_api::proto;
-use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::listing::{EntryKind, GetBalanceTree, ListCertificates, ListHistory};
-use buttonwood_protocol::{ChainId, TokenId};
+use buttonwood_messages::chain::{ClientId, GetCertificate};
+use buttonwood_messages::listing::{
+    EntryId, EntryKind, GetBalanceTree, ListCertificates, ListHistory, Order,
+};
+use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::{Address, ChainId, Height, TokenId};
 
 use crate::gateway::{CallResult, Gateway};
 
@@ -27,19 +31,80 @@ impl Gateway {
         let named = request.kinds.iter().map(|kind| parse_entry_kind("kinds", *kind));
         let named = named.collect::<Result<Vec<_>, _>>()?;
         let kinds = EntryKind::ALL.into_iter();
+        let wallet = parse_address("wallet", &request.wallet)?;
+        let (after, anchor) = parse_history_token(&request.page_token)?;
+        let order = parse_order(request.order)?;
         let call = ListHistory {
-            wallet: parse_address("wallet", &request.wallet)?,
+            wallet,
             kinds: kinds.filter(|kind| named.is_empty() || named.contains(kind)).collect(),
-            order: parse_order(request.order)?,
-            after: parse_page_token(&request.page_token)?,
+            order,
+            after,
             max_count: parse_page_size(request.page_size)?,
         };
         let page = self.call_chain(client, chain, call.max_count as usize, call).await?;
+        let next_page_token = match (page.entries.next, page.entries.items.last()) {
+            (None, _) => String::new(),
+            (Some(id), Some(last)) if id == last.id => format_checked_page_token(last),
+            (Some(id), _) => {
+                let anchor = self.fetch_epoch_anchor(client, chain, page.height).await?;
+                format_page_token(Some((id, anchor)))
+            }
+        };
+        // Every recovery retires a key of the aggregator.
+        let may_have_recovered = || self.backend.get_registry().iterate_retirements().count() > 0;
+        // After the page's read, so that no recovery can fall between the check and that read.
+        if let Some(id) = after
+            && (anchor.is_some() || order == Order::OldestFirst && may_have_recovered())
+        {
+            self.check_history_token(client, chain, wallet, (id, anchor), page.height).await?;
+        }
         Ok(proto::ListHistoryResponse {
             entries: page.entries.items.iter().map(Into::into).collect(),
-            next_page_token: format_page_token(page.entries.next),
+            next_page_token,
             height: Some(page.height.0),
         })
+    }
+
+    async fn fetch_epoch_anchor(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        height: Height,
+    ) -> CallResult<HistoryAnchor> {
+        let call = GetCertificate { height: Some(height) };
+        let certificate = self.call_chain(client, chain, 1, call).await?;
+        Ok(HistoryAnchor::Epoch { height, header_hash: certificate.header.compute_hash() })
+    }
+
+    /// Fails with `NotFound` unless the chain holds `anchor`, or without one, an entry `id` of `wallet`.
+    async fn check_history_token(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        wallet: Address,
+        (id, anchor): (EntryId, Option<HistoryAnchor>),
+        certified_height: Height,
+    ) -> CallResult<()> {
+        let is_valid = if let Some(HistoryAnchor::Epoch { height, .. }) = anchor {
+            height <= certified_height
+                && anchor == Some(self.fetch_epoch_anchor(client, chain, height).await?)
+        } else {
+            let (kinds, after) = (EntryKind::ALL.into(), id.0.checked_sub(1).map(EntryId));
+            let call =
+                ListHistory { wallet, kinds, order: Order::OldestFirst, after, max_count: 1 };
+            let page = self.call_chain(client, chain, 1, call).await?;
+            page.entries.items.first().is_some_and(|entry| {
+                entry.id == id && anchor.is_none_or(|it| it == HistoryAnchor::from_entry(entry))
+            })
+        };
+        if is_valid {
+            return Ok(());
+        }
+        let message = format!(
+            "page_token is not in the history of wallet {wallet} on chain {chain}: a recovery has \
+             discarded its epoch, or it is of another listing; list the history again"
+        );
+        Err(ApiError::new(ErrorCode::NotFound, message).into())
     }
 
     pub async fn list_certificates(

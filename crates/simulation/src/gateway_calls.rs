@@ -9,7 +9,7 @@ use buttonwood_api::field::{
     decode_field, decode_optional_field, encode_field, parse_amount, parse_text, require_field,
 };
 use buttonwood_api::listing::{
-    describe_entry_kind, describe_order, format_page_token, parse_page_token,
+    describe_entry_kind, describe_order, format_page_token, parse_history_token,
 };
 use buttonwood_api::{
     NetworkHealth, OutputStatus, TransferQuery, TransferStatus, convert_connect_error, proto,
@@ -224,7 +224,7 @@ impl Client {
         let response: proto::ListHistoryResponse =
             self.post_request("ListHistory", request).await?;
         let items = response.entries.iter().map(TryInto::try_into).collect::<Result<_, _>>()?;
-        let entries = CursorPage { items, next: parse_page_token(&response.next_page_token)? };
+        let entries = CursorPage { items, next: parse_history_token(&response.next_page_token)?.0 };
         Ok(HistoryPage { entries, height: Height(require_field("height", response.height)?) })
     }
 

@@ -102,7 +102,12 @@ export function createHistoryFetcher(query: HistoryQuery): FetchPage<HistoryEntr
   request.kinds = [...request.kinds];
   return async (service, pageToken, signal) => {
     const response = await service.listHistory({ ...request, pageToken }, { signal });
-    const items = response.entries.map((entry) => ({ ...entry, amount: readAmount(entry.amount) }));
+    const items = response.entries.map((entry) => ({
+      ...entry,
+      amount: readAmount(entry.amount),
+      // A gateway of release 0.2.0 has no checked token.
+      pageToken: entry.checkedPageToken || entry.pageToken,
+    }));
     return { ...response, items };
   };
 }

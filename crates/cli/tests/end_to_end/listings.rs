@@ -289,6 +289,7 @@ async fn searches_find_unclaimed_transfers_and_shared_ids_and_name_a_stalled_cha
     }
     check_commands(network);
     check_json(network);
+    check_history_tokens(network);
 
     list_replicas(GroupId::Chain(ChainId(0)))
         .for_each(|node| network.cluster.pause_node(node).unwrap());
@@ -335,6 +336,26 @@ fn check_commands(network: &Network) {
     assert_eq!(found["transfers"][0]["stage"], "exit_certified");
     assert_eq!(network.run(&format!("find-wallet {bob}")).expect_json()["chains"], json!([0, 1]));
     network.run(&format!("history --chain 9 {bob}")).expect_error(3, "UNKNOWN_CHAIN", "chain 9");
+}
+
+/// After a recovery, a token's id can name another entry than its anchor.
+fn check_history_tokens(network: &Network) {
+    let (url, wallet) = (network.get_url(), network.bob.get_address().to_string());
+    let list_after = |token: &str| {
+        let request = json!({ "chain": 1, "wallet": wallet, "order": "ORDER_OLDEST_FIRST", "pageToken": token });
+        post_json(&url, "ListHistory", &request)
+    };
+    let entries = list_after("").1["entries"].take();
+    let [released, checked] =
+        ["pageToken", "checkedPageToken"].map(|name| entries[0][name].as_str().unwrap());
+    assert_eq!(released.len(), 16, "released clients parse an entry's token as 8 bytes");
+    for token in [released, checked] {
+        assert_eq!(list_after(token).1["entries"], json!(entries.as_array().unwrap()[1..]));
+    }
+    let other_anchor = &entries[1]["checkedPageToken"].as_str().unwrap()[released.len()..];
+    let (status, response) = list_after(&format!("{released}{other_anchor}"));
+    assert_eq!(status, 404, "{response}");
+    assert!(response["message"].as_str().unwrap().contains("recovery"), "{response}");
 }
 
 fn check_json(network: &Network) {

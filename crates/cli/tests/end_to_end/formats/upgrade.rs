@@ -43,6 +43,12 @@ fn check_output(expected: &Value, actual: &Value, path: &str) {
                 check_output(expected, actual, &format!("{path}[{index}]"));
             }
         }
+        // A history's token now ends with an anchor.
+        (Value::String(token), Value::String(actual))
+            if path.starts_with("`history") && path.ends_with("page_token") =>
+        {
+            assert!(actual.starts_with(token), "{path}: {actual} does not start with {token}");
+        }
         _ => assert_eq!(actual, expected, "{path}"),
     }
 }
@@ -57,11 +63,26 @@ async fn check_recorded_answers(network: &Network, expected: &Value) {
     assert_eq!(hex::encode(encode(&credits[0])), hex::encode(credit));
     for recorded in expected["outputs"].as_array().unwrap() {
         let command = recorded["command"].as_str().unwrap();
-        check_output(
-            &recorded["output"],
-            &network.run(command).expect_json(),
-            &format!("`{command}`"),
-        );
+        let output = network.run(command).expect_json();
+        check_output(&recorded["output"], &output, &format!("`{command}`"));
+        if command.starts_with("history") {
+            check_recorded_tokens(network, command, &recorded["output"], &output);
+        }
+    }
+}
+
+/// The release's tokens must give the same pages as this build's.
+fn check_recorded_tokens(network: &Network, command: &str, recorded: &Value, output: &Value) {
+    let run_after = |token: &str| network.run(&format!("{command} --page-token {token}"));
+    for pointer in ["/next_page_token", "/entries/0/page_token"] {
+        if let Some(Value::String(token)) = recorded.pointer(pointer) {
+            let expected = run_after(output.pointer(pointer).unwrap().as_str().unwrap());
+            assert_eq!(run_after(token).expect_json(), expected.expect_json(), "`{command}`");
+        }
+    }
+    // The release's network has a retired key, so it may have been recovered.
+    if command.contains("--oldest-first") {
+        run_after("0000000000000001").expect_error(3, "NOT_FOUND", "recovery");
     }
 }
 
