@@ -5,18 +5,15 @@
 
 use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::chain::{ClientId, GetExitStatus, GetOperation, OperationStatus};
-use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, Exit, OperationReceipt};
-use futures::future::{join_all, try_join_all};
+use buttonwood_protocol::{Exit, OperationReceipt};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::timeout;
 
 use crate::admission::Permit;
 use crate::chain_search::CHAIN_TIMEOUT;
 use crate::gateway::{CallResult, Gateway};
 
-/// Waiting statuses share the item limits as one further chain does, so a stalled destination takes no
-/// share of their source.
-const STATUS_ADMISSION_KEY: ChainId = ChainId(u32::MAX);
 /// An output's future and its claim receipt take about twice the memory of an item.
 const ITEMS_PER_OUTPUT: usize = 2;
 
@@ -30,7 +27,6 @@ impl Gateway {
         let TransferQuery { source, sender, transfer_id, valid_until_ms } = request.try_into()?;
         let call = GetOperation { sender, transfer_id };
         let status = self.call_chain(client, source, 1, call).await?;
-        let _permit = self.admit_outputs(client, &status)?;
         let status = match status {
             OperationStatus::Unknown { certified_timestamp_ms } => match valid_until_ms {
                 Some(time_ms) if time_ms < certified_timestamp_ms => TransferStatus::Expired,
@@ -38,51 +34,58 @@ impl Gateway {
             },
             OperationStatus::Committed { height } => TransferStatus::Committed { height },
             OperationStatus::Certified(receipt) if allows_partial => {
-                return Ok(self.get_partial_status(client, receipt).await);
+                return self.get_partial_status(client, receipt).await;
             }
             OperationStatus::Certified(receipt) => {
-                let exits = receipt.get_exits().iter();
-                let outputs =
-                    try_join_all(exits.map(|exit| self.get_output_status(client, &receipt, *exit)))
-                        .await?;
+                let read_output = |exit| self.get_output_status(client, &receipt, exit);
+                let outputs = self.read_outputs(client, receipt.get_exits(), read_output).await?;
                 TransferStatus::Certified { receipt, outputs }
             }
         };
         Ok((&status).into())
     }
 
-    /// Counts a withdrawal's outputs until the slowest is answered. The read of a single one counts itself.
-    fn admit_outputs(
+    /// Runs `read_output` for all of `exits` at once. Until the last has ended, they all count toward the
+    /// share of the first unanswered one's destination, so a stalled chain fills no other's share.
+    async fn read_outputs<T, F: Future<Output = CallResult<T>>>(
         &self,
         client: ClientId,
-        status: &OperationStatus,
-    ) -> Result<Option<Permit>, ApiError> {
-        let OperationStatus::Certified(receipt) = status else { return Ok(None) };
-        let output_count = receipt.get_exits().len();
-        let acquire = || {
-            self.admission.try_acquire(
-                client,
-                STATUS_ADMISSION_KEY,
-                ITEMS_PER_OUTPUT * output_count,
-            )
-        };
-        (output_count > 1).then(acquire).transpose().map_err(|_| {
-            let message = format!("the status of {output_count} more outputs exceeds this client's share of the items in flight");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+        exits: &[Exit],
+        read_output: impl Fn(Exit) -> F,
+    ) -> CallResult<Vec<T>> {
+        if let [exit] = exits {
+            // The read of a single output counts itself.
+            return Ok(vec![read_output(*exit).await?]);
+        }
+        let start_read =
+            |(index, exit): (usize, &Exit)| read_output(*exit).map(move |it| (index, it));
+        let mut reads = FuturesUnordered::from_iter(exits.iter().enumerate().map(start_read));
+        let mut outputs = Vec::from_iter(exits.iter().map(|_| None));
+        let mut permit = None::<Permit>;
+        for (first_index, &Exit { destination, .. }) in exits.iter().enumerate() {
+            while outputs[first_index].is_none() {
+                permit.take_if(|permit| permit.chain != destination);
+                if permit.is_none() {
+                    let item_count = ITEMS_PER_OUTPUT * exits.len();
+                    permit = Some(self.admission.try_acquire(client, destination, item_count)?);
+                }
+                let (index, output) = reads.next().await.expect("each output has a read");
+                outputs[index] = Some(output?);
+            }
+        }
+        Ok(outputs.into_iter().flatten().collect())
     }
 
     async fn get_partial_status(
         &self,
         client: ClientId,
         receipt: OperationReceipt,
-    ) -> proto::GetTransferStatusResponse {
-        let reads = receipt
-            .get_exits()
-            .iter()
-            .map(|exit| timeout(CHAIN_TIMEOUT, self.get_output_status(client, &receipt, *exit)));
-        let answers =
-            Vec::from_iter(join_all(reads).await.into_iter().map(|answer| answer.ok()?.ok()));
+    ) -> CallResult<proto::GetTransferStatusResponse> {
+        let read_output = |exit| {
+            timeout(CHAIN_TIMEOUT, self.get_output_status(client, &receipt, exit))
+                .map(|answer| Ok(answer.ok().and_then(Result::ok)))
+        };
+        let answers = self.read_outputs(client, receipt.get_exits(), read_output).await?;
         // The receipt proves this stage. What the output waits for is replaced below.
         let placeholder = OutputStatus::ExitCertified(ClaimWait::AutomaticDelivery);
         let outputs =
@@ -95,7 +98,7 @@ impl Gateway {
                 response.waiting_for = output.waiting_for;
             }
         }
-        response
+        Ok(response)
     }
 
     async fn get_output_status(

@@ -324,18 +324,39 @@ async fn the_decoded_lists_of_waiting_calls_count_toward_the_buffered_bytes() {
 async fn waiting_statuses_count_their_answered_outputs_too() {
     let settings = GatewaySettings { max_items_per_chain: 10_000, ..GatewaySettings::default() };
     let server = MockServer::start().await.start_peer(settings).await;
-    let (client, mut outputs) = (server.connect().await, vec![build_output(2, 1); 1_000]);
-    outputs[0] = build_output(1, 1);
-    let signed = sign_withdrawal(&client, 0, &outputs).await;
-    let (sender, id) = (signed.compute_sender(), signed.operation.transfer_id);
-    client.submit(signed).await.unwrap();
+    let waiting = submit_large_withdrawal(&server, 1).await;
     server.lock_state().stalled_chains.insert(ChainId(1));
-    let request = json!({"source": 0, "sender": sender.to_string(), "transferId": id.to_string()});
     let mut calls = FuturesUnordered::from_iter(
-        (0..6).map(|_| post_json(&server, "GetTransferStatus", &request)),
+        (0..6).map(|_| post_json(&server, "GetTransferStatus", &waiting)),
     );
     let (_, body) = calls.next().await.unwrap();
     assert_eq!(body["details"][0]["debug"]["code"], "OVERLOADED", "{body}");
+}
+
+#[tokio::test]
+async fn statuses_that_wait_for_a_stalled_chain_leave_the_shares_of_other_chains() {
+    let settings = GatewaySettings { max_items_per_chain: 12_000, ..GatewaySettings::default() };
+    let server = MockServer::start().await.start_peer(settings).await;
+    let waiting = submit_large_withdrawal(&server, 1).await;
+    let healthy = submit_large_withdrawal(&server, 2).await;
+    server.lock_state().stalled_chains.insert(ChainId(1));
+    let mut calls = FuturesUnordered::from_iter(
+        (0..8).map(|_| post_json(&server, "GetTransferStatus", &waiting)),
+    );
+    let (_, body) = calls.next().await.unwrap();
+    assert_eq!(body["details"][0]["debug"]["code"], "OVERLOADED", "{body}");
+    let (status, body) = post_json(&server, "GetTransferStatus", &healthy).await;
+    assert_eq!(status, 200, "{body}");
+}
+
+/// Returns the status request of a withdrawal with one output to `first_destination` and 999 to chain 2.
+async fn submit_large_withdrawal(server: &MockServer, first_destination: u32) -> Value {
+    let (client, mut outputs) = (server.connect().await, vec![build_output(2, 1); 1_000]);
+    outputs[0] = build_output(first_destination, 1);
+    let signed = sign_withdrawal(&client, 0, &outputs).await;
+    let (sender, id) = (signed.compute_sender(), signed.operation.transfer_id);
+    client.submit(signed).await.unwrap();
+    json!({"source": 0, "sender": sender.to_string(), "transferId": id.to_string()})
 }
 
 #[tokio::test]
