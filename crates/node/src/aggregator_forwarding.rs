@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, AggregatorRequest, AggregatorService};
-use buttonwood_protocol::{GroupId, NodeId, NodeRecord, list_replicas};
+use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord, list_replicas};
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -16,19 +16,24 @@ use crate::aggregator_client::CALL_TIMEOUT;
 
 /// The attempt continues in the background.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(100);
+/// The largest frame of a handshake, which carries a record.
+const MAX_RECORD_BYTES: usize = 2_048;
 
 pub(crate) type Response = <AggregatorService as Service>::Response;
 
-/// From a caller to a follower, or with `IS_FROM_FOLLOWER` from that to the leader. Only the latter's
-/// claim about the caller is trusted.
+/// Makes the caller treat the replica as unreachable.
+const REFUSAL: Response = Err(AggregatorError::NotLeader { leader: None });
+
+/// From a caller to a follower, or with `IS_FROM_FOLLOWER` from that to the leader. A request has the
+/// caller's record, because the follower may have missed its replacement or a rotation of the operator's key.
 struct ForwardingService<const IS_FROM_FOLLOWER: bool>;
 
 impl<const IS_FROM_FOLLOWER: bool> Service for ForwardingService<IS_FROM_FOLLOWER> {
     const ID: u8 = if IS_FROM_FOLLOWER { 44 } else { 43 };
     const NAME: &str = "aggregator forwarding";
-    type Request = (NodeId, AggregatorRequest);
+    type Request = (SignedNodeRecord, AggregatorRequest);
     type Response = Response;
-    const MAX_REQUEST_BYTES: usize = AggregatorService::MAX_REQUEST_BYTES + 64;
+    const MAX_REQUEST_BYTES: usize = AggregatorService::MAX_REQUEST_BYTES + MAX_RECORD_BYTES;
     const MAX_RESPONSE_BYTES: usize = AggregatorService::MAX_RESPONSE_BYTES;
     const MAX_IN_FLIGHT_BYTES: usize =
         AggregatorService::MAX_IN_FLIGHT_BYTES * if IS_FROM_FOLLOWER { 16 } else { 1 };
@@ -48,7 +53,7 @@ fn build_clients<S: Service>(endpoint: &Endpoint) -> Vec<RpcClient<S>> {
 }
 
 pub(crate) struct ForwardingClient {
-    caller: NodeId,
+    caller: SignedNodeRecord,
     replicas: Vec<RpcClient<ForwardingService<false>>>,
     /// The replica that forwarded the last call, and when.
     last_success: Mutex<Option<(usize, Instant)>>,
@@ -56,7 +61,7 @@ pub(crate) struct ForwardingClient {
 
 impl ForwardingClient {
     pub fn new(endpoint: &Endpoint) -> Self {
-        let (caller, replicas) = (endpoint.get_node_id(), build_clients(endpoint));
+        let (caller, replicas) = (endpoint.get_record(), build_clients(endpoint));
         Self { caller, replicas, last_success: Mutex::default() }
     }
 
@@ -66,10 +71,10 @@ impl ForwardingClient {
 
     /// Tries each replica once. Returns `None` unless the leader has answered.
     pub async fn forward_call(&self, request: &AggregatorRequest) -> Option<Response> {
-        if self.caller == NodeId::Operator {
+        if self.caller.record.node == NodeId::Operator {
             return None;
         }
-        let request = (self.caller, request.clone());
+        let request = (self.caller.clone(), request.clone());
         let first_index = self.last_success.lock().map_or(0, |(index, _)| index);
         let replicas = self.replicas.iter().enumerate().cycle().skip(first_index);
         for (index, replica) in replicas.take(self.replicas.len()) {
@@ -92,19 +97,63 @@ pub fn serve_forwarded_calls<F: Future<Output = Response> + Send + 'static>(
 ) {
     let (peers, handle_own_request) =
         (Arc::new(build_clients::<ForwardingService<true>>(endpoint)), handle_request.clone());
-    let forward_request = move |peer: Arc<NodeRecord>, (_, request): (_, AggregatorRequest)| {
-        let (peers, own_response) = (peers.clone(), handle_own_request(peer.node, request.clone()));
-        async move {
-            let response = own_response.await;
-            let Err(AggregatorError::NotLeader { leader: Some(index) }) = response else {
-                return response;
-            };
-            let request = (peer.node, request);
-            peers[usize::from(index)].call(&request, CALL_TIMEOUT).await.unwrap_or(response)
-        }
-    };
+    let forward_request =
+        move |peer: Arc<NodeRecord>, call: (SignedNodeRecord, AggregatorRequest)| {
+            let (peers, handle_own_request) = (peers.clone(), handle_own_request.clone());
+            async move {
+                if call.0.record != *peer {
+                    return REFUSAL;
+                }
+                let response = handle_own_request(peer.node, call.1.clone()).await;
+                let Err(AggregatorError::NotLeader { leader: Some(index) }) = response else {
+                    return response;
+                };
+                peers[usize::from(index)].call(&call, CALL_TIMEOUT).await.unwrap_or(response)
+            }
+        };
     tokio::spawn(serve_rpc::<ForwardingService<false>>(endpoint, forward_request));
-    tokio::spawn(serve_rpc::<ForwardingService<true>>(endpoint, move |_, (caller, request)| {
-        handle_request(caller, request)
+    let leader = endpoint.clone();
+    tokio::spawn(serve_rpc::<ForwardingService<true>>(endpoint, move |_, (record, request)| {
+        let caller = leader.check_forwarded_record(record);
+        let response = caller.map(|caller| handle_request(caller.node, request));
+        async move {
+            match response {
+                Ok(response) => response.await,
+                Err(_) => REFUSAL,
+            }
+        }
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use buttonwood_messages::aggregator::{AggregatorReply, GetRegistry};
+    use buttonwood_protocol::RegistryVersion;
+    use buttonwood_transport::testing::{self, TestNetwork};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_follower_that_missed_a_replacement_does_not_let_the_old_process_reach_the_leader() {
+        let (mut network, caller) = (TestNetwork::default(), NodeId::Gateway(0));
+        let nodes = [testing::list_replicas(GroupId::Aggregator), vec![caller]].concat();
+        let endpoints = network.start_endpoints(&nodes).await;
+        let not_leader = || Err(AggregatorError::NotLeader { leader: Some(1) });
+        serve_forwarded_calls(&endpoints[0], move |_, _| ready(not_leader()));
+        let reply = || Ok(AggregatorReply::GetRegistry(Vec::new()));
+        serve_forwarded_calls(&endpoints[1], move |_, _| ready(reply()));
+        let follower = RpcClient::<ForwardingService<false>>::new(&endpoints[3], nodes[0]);
+        let is_served = async |record: SignedNodeRecord| {
+            let call = (record, GetRegistry { after: RegistryVersion(0) }.into());
+            follower.call(&call, Duration::from_secs(60)).await.unwrap().is_ok()
+        };
+        assert!(is_served(endpoints[3].get_record()).await);
+
+        let replacement = network.add_node(caller, 1, "");
+        endpoints[1].get_directory().insert_record(replacement.clone());
+        assert!(!is_served(endpoints[3].get_record()).await);
+        assert!(!is_served(replacement).await, "the record is not the connection's");
+    }
 }

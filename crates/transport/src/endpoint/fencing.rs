@@ -13,11 +13,11 @@
 use std::io;
 use std::sync::Arc;
 
-use buttonwood_protocol::{NodeId, RegistryChange, RegistryUpdate, SignedNodeRecord};
+use buttonwood_protocol::{NodeId, NodeRecord, RegistryChange, RegistryUpdate, SignedNodeRecord};
 
 use super::{Endpoint, limit_handshake_time};
 use crate::Refusal;
-use crate::handshake::{read_hello, write_hello};
+use crate::handshake::{Identity, read_hello, write_hello};
 use crate::tls::TlsStream;
 
 /// No service has this id, so the handshake opens no connection.
@@ -29,6 +29,12 @@ impl Endpoint {
     /// Fails if this endpoint knows a later incarnation of its own node.
     pub fn check_own_incarnation(&self) -> Result<(), Refusal> {
         self.0.directory.check_incarnation(&self.0.record.record)
+    }
+
+    /// Applies the checks of a handshake to `record`, whose credential a trusted peer has authenticated.
+    pub fn check_forwarded_record(&self, record: SignedNodeRecord) -> Result<NodeRecord, Refusal> {
+        let credential = record.record.credential;
+        self.authenticate_peer(Identity { network: self.0.network, record }, credential)
     }
 
     /// Sets the rotations of the operator's key, oldest first, that a server gets if it lacks one.
