@@ -8,7 +8,8 @@ use buttonwood_api::{NetworkHealth, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::health::NetworkProblem;
+use buttonwood_messages::health::{NetworkProblem, NetworkProblemKind};
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 
 use crate::gateway::{CallResult, Gateway};
@@ -42,20 +43,24 @@ impl Gateway {
     ) -> Result<NetworkHealth, ApiError> {
         let status = Arc::unwrap_or_clone(self.fetch_network_status().await?);
         let mut health = NetworkHealth::from(status);
-        let wait_for_survey = async {
-            if scope != proto::ReplicaScope::REPLICA_SCOPE_NONE
-                && self.backend.get_hub_context().is_some()
-            {
-                let mut survey = self.survey.subscribe();
-                drop(timeout(FIRST_SURVEY_TIMEOUT, survey.wait_for(Option::is_some)).await);
-            }
-        };
-        tokio::join!(
+        let needs_survey = scope != proto::ReplicaScope::REPLICA_SCOPE_NONE
+            && self.backend.get_hub_context().is_some();
+        let (_, problem) = tokio::join!(
             self.replica_reports.add_reports(&*self.backend, &mut health, scope),
-            wait_for_survey
+            OptionFuture::from(needs_survey.then(|| self.wait_for_first_survey()))
         );
+        health.status.problems.extend(problem.and_then(Result::err));
         health.survey = self.survey.borrow().clone().unwrap_or_default();
         Ok(health)
+    }
+
+    pub async fn wait_for_first_survey(&self) -> Result<(), NetworkProblem> {
+        let mut survey = self.survey.subscribe();
+        let result = timeout(FIRST_SURVEY_TIMEOUT, survey.wait_for(Option::is_some)).await;
+        result.map(drop).map_err(|_| NetworkProblem {
+            kind: NetworkProblemKind::SurveyPending,
+            cause: "this gateway's first search for undelivered exits has not ended".to_owned(),
+        })
     }
 
     pub async fn get_network_status(

@@ -36,6 +36,7 @@ pub enum NetworkProblemKind {
     StoreFails,
     /// A kind that a later release has added.
     Other,
+    SurveyPending,
 }
 
 /// Asks a sequencer how far delivery has come in both directions. It reads no stored data.

@@ -33,6 +33,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The error is the chain that gave no valid answer.
+type ProbeResult<T> = Result<T, ChainId>;
+
 pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
     let mut planners = [Planner::default(), Planner::new_before_cursor()];
     let cache = CheckpointCache::default();
@@ -66,7 +69,7 @@ impl Gateway {
                 && registry.get_chain(*chain).is_some_and(|record| record.is_active)
         }));
         let calls = chains.iter().map(|chain| async {
-            let report = self.ask_sequencer(*chain, GetDeliveryReport).await?;
+            let report = self.ask_sequencer(*chain, GetDeliveryReport).await.ok()?;
             let lengths = [
                 report.cursors.len(),
                 report.exit_ends.len(),
@@ -91,25 +94,29 @@ impl Gateway {
         }
         let probes =
             planners.each_mut().map(|it| it.plan_probes(&reports, registry.get_version())).concat();
+        if probes.is_empty() {
+            return survey;
+        }
         // The time is read first, so that an exit was at least this old when it was found waiting.
-        if !probes.is_empty()
-            && let Ok(status) = self.fetch_network_status().await
-        {
-            let findings = join_all(probes.iter().map(|probe| self.run_probe(*probe, cache))).await;
-            for (probe, finding) in probes.into_iter().zip(findings) {
-                planners[usize::from(probe.is_before_cursor)].record_probe(probe, finding);
-                if let Some(Finding { position, certified_at_ms: Some(time_ms) }) = finding {
-                    let Probe { source, destination, .. } = probe;
-                    let age_ms = status.checkpoint.checkpoint.time_ms.saturating_sub(time_ms);
-                    survey.undelivered_exits.push(UndeliveredExit {
-                        source,
-                        destination,
-                        position,
-                        age_ms,
-                    });
-                }
+        let Ok(status) = self.fetch_network_status().await else {
+            let previous = self.survey.borrow().clone().unwrap_or_default();
+            return DeliverySurvey { undelivered_exits: previous.undelivered_exits, ..survey };
+        };
+        let results = join_all(probes.iter().map(|probe| self.run_probe(*probe, cache))).await;
+        for (probe, result) in probes.into_iter().zip(results) {
+            let planner = &mut planners[usize::from(probe.is_before_cursor)];
+            let (finding, is_failing) = planner.record_probe(probe, result.ok());
+            // A single failure may be that of a failover, or of a stale registry.
+            survey.unreachable_chains.extend(result.err().filter(|_| is_failing));
+            if let Finding { position, certified_at_ms: Some(time_ms) } = finding {
+                let Probe { source, destination, .. } = probe;
+                let age_ms = status.checkpoint.checkpoint.time_ms.saturating_sub(time_ms);
+                let exit = UndeliveredExit { source, destination, position, age_ms };
+                survey.undelivered_exits.push(exit);
             }
         }
+        survey.unreachable_chains.sort();
+        survey.unreachable_chains.dedup();
         survey.undelivered_exits.sort_by_key(|exit| std::cmp::Reverse(exit.age_ms));
         let mut pairs = BTreeSet::new();
         survey.undelivered_exits.retain(|exit| pairs.insert((exit.source, exit.destination)));
@@ -117,8 +124,8 @@ impl Gateway {
     }
 
     /// Examines bundles until one has a waiting exit, because a source may have many epochs of held
-    /// exits in each survey. Returns `None` if not even the first was examined.
-    async fn run_probe(&self, mut probe: Probe, cache: &CheckpointCache) -> Option<Finding> {
+    /// exits in each survey. Fails if not even the first was examined.
+    async fn run_probe(&self, mut probe: Probe, cache: &CheckpointCache) -> ProbeResult<Finding> {
         let deadline = Instant::now() + PROBE_TIMEOUT;
         let mut finding = self.examine_bundle(probe, cache).await?;
         while finding.certified_at_ms.is_none()
@@ -128,25 +135,29 @@ impl Gateway {
             probe.from = finding.position;
             finding = self.examine_bundle(probe, cache).await.unwrap_or(finding);
         }
-        Some(finding)
+        Ok(finding)
     }
 
-    /// Returns `None` if a chain gives no valid answer.
     async fn examine_bundle(
         &self,
         Probe { source, destination, mut from, is_before_cursor }: Probe,
         cache: &CheckpointCache,
-    ) -> Option<Finding> {
+    ) -> ProbeResult<Finding> {
         if is_before_cursor {
             from = from.max(self.ask_sequencer(destination, FindGapStart { source, from }).await?);
         }
         let Some(bundle) =
             self.ask_sequencer(source, GetIncomingExits { destination, from }).await?
         else {
-            return Some(Finding { position: from, certified_at_ms: None });
+            return Ok(Finding { position: from, certified_at_ms: None });
         };
-        let bundle =
-            verify_bundle(bundle, (source, destination), &self.backend.get_registry(), cache)?;
+        let Some(bundle) =
+            verify_bundle(bundle, (source, destination), &self.backend.get_registry(), cache)
+        else {
+            // The proof may be valid under a later registry.
+            self.backend.fetch_registry().await;
+            return Err(source);
+        };
         let exits = bundle.iterate_exits().collect();
         let holds = self.ask_sequencer(destination, GetPolicyHolds { exits }).await?;
         let accepted = bundle.exits.iter().zip(holds).filter(|(_, hold)| hold.is_none());
@@ -155,10 +166,11 @@ impl Gateway {
             .ask_sequencer(destination, FilterUnclaimed { source, positions, max_count: 1 })
             .await?;
         let time_ms = bundle.inclusion.get_checkpoint().time_ms;
-        Some(match unclaimed.items.first() {
+        Ok(match unclaimed.items.first() {
             Some(&position) => Finding { position, certified_at_ms: Some(time_ms) },
             None => {
-                let last_examined = unclaimed.next.unwrap_or(bundle.exits.last()?.position);
+                let last_examined =
+                    unclaimed.next.unwrap_or(bundle.exits.last().ok_or(source)?.position);
                 Finding { position: last_examined.next(), certified_at_ms: None }
             }
         })
@@ -168,8 +180,9 @@ impl Gateway {
         &self,
         chain: ChainId,
         call: C,
-    ) -> Option<C::Output> {
-        timeout(CALL_TIMEOUT, self.forward_call(ClientId(0), chain, None, call)).await.ok()?.ok()
+    ) -> ProbeResult<C::Output> {
+        let reply = timeout(CALL_TIMEOUT, self.forward_call(ClientId(0), chain, None, call)).await;
+        reply.ok().and_then(Result::ok).ok_or(chain)
     }
 }
 
@@ -188,10 +201,149 @@ fn verify_bundle(
 
 #[cfg(test)]
 mod tests {
+    use buttonwood_messages::aggregator::NetworkStatus;
+    use buttonwood_messages::chain::ClientRequest;
+    use buttonwood_messages::health::{DeliveryReport, NetworkProblemKind};
+    use buttonwood_messages::listing::CursorPage;
+    use buttonwood_messages::{ApiError, ErrorCode};
     use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
-    use buttonwood_protocol::{Amount, Position};
+    use buttonwood_protocol::{Amount, Genesis, NodeId, Position};
+    use futures::FutureExt;
+    use futures::future::{BoxFuture, ready};
+    use parking_lot::Mutex;
 
     use super::*;
+    use crate::{Backend, GatewaySettings};
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum Fault {
+        SourceRead,
+        DestinationRead,
+        NetworkStatus,
+    }
+
+    /// Exit 0 of chain 0 waits for its credit on chain 1.
+    struct MockBackend {
+        network: TestNetwork,
+        bundle: ClaimBundle,
+        fault: Mutex<Option<Fault>>,
+    }
+
+    impl MockBackend {
+        fn build_reply<T>(&self, fault: Fault, reply: T) -> Result<T, ApiError> {
+            let is_failing = *self.fault.lock() == Some(fault);
+            if is_failing {
+                Err(ApiError::new(ErrorCode::Unavailable, "injected"))
+            } else {
+                Ok(reply)
+            }
+        }
+    }
+
+    impl Backend for MockBackend {
+        fn call_chain(
+            &self,
+            chain: ChainId,
+            _: Option<u8>,
+            call: ClientRequest,
+        ) -> BoxFuture<'_, Result<ChainReply, ApiError>> {
+            let reply = match call.request {
+                ChainRequest::GetDeliveryReport(_) => {
+                    let exit_ends = vec![Position(0), Position((chain.0 == 0).into())];
+                    let report = DeliveryReport { exit_ends, ..Default::default() };
+                    Ok(ChainReply::GetDeliveryReport(report))
+                }
+                ChainRequest::GetIncomingExits(_) => {
+                    let reply = ChainReply::GetIncomingExits(Some(self.bundle.clone()));
+                    self.build_reply(Fault::SourceRead, reply)
+                }
+                ChainRequest::GetPolicyHolds(_) => Ok(ChainReply::GetPolicyHolds(vec![None])),
+                _ => {
+                    let page = CursorPage { items: vec![Position(0)], next: None };
+                    self.build_reply(Fault::DestinationRead, ChainReply::FilterUnclaimed(page))
+                }
+            };
+            ready(reply).boxed()
+        }
+
+        fn get_genesis(&self) -> &Genesis {
+            &self.network.genesis
+        }
+
+        fn get_registry(&self) -> Arc<Registry> {
+            Arc::new(self.network.registry.clone())
+        }
+
+        fn fetch_registry(&self) -> BoxFuture<'_, Option<Arc<Registry>>> {
+            ready(Some(self.get_registry())).boxed()
+        }
+
+        fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
+            let mut checkpoint = self.bundle.inclusion.checkpoint;
+            checkpoint.checkpoint.time_ms += 60_000;
+            let status = NetworkStatus { checkpoint, chains: Vec::new(), problems: Vec::new() };
+            ready(self.build_reply(Fault::NetworkStatus, status)).boxed()
+        }
+
+        fn list_nodes(&self) -> Vec<NodeId> {
+            Vec::new()
+        }
+
+        fn get_public_address(&self, _: NodeId) -> Option<String> {
+            None
+        }
+    }
+
+    fn build_gateway() -> (Gateway, Arc<MockBackend>) {
+        let mut network = TestNetwork::new(2, Amount(100), Position(0));
+        let input = network.build_input(0, Vec::new(), vec![build_withdrawal(1, 5)]);
+        let (epoch, _) = network.execute_epoch(0, input).unwrap();
+        let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
+        let bundle = ClaimBundle::from_epoch(&epoch, &inclusion, &[0]);
+        let backend = Arc::new(MockBackend { network, bundle, fault: Mutex::default() });
+        (Gateway::new(backend.clone(), GatewaySettings::default()), backend)
+    }
+
+    /// Runs one survey under each of `faults`, and returns the last.
+    async fn run_faulty_surveys(faults: &[Option<Fault>]) -> DeliverySurvey {
+        let (gateway, backend) = build_gateway();
+        let mut planners = [Planner::default(), Planner::new_before_cursor()];
+        for fault in faults {
+            *backend.fault.lock() = *fault;
+            let survey =
+                gateway.survey_deliveries(&mut planners, &CheckpointCache::default()).await;
+            gateway.survey.send_replace(Some(survey));
+        }
+        gateway.survey.send_replace(None).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_call_hides_no_known_undelivered_exit() {
+        for fault in [Fault::SourceRead, Fault::DestinationRead, Fault::NetworkStatus] {
+            let problems = run_faulty_surveys(&[None, Some(fault)]).await.list_problems(|_| true);
+            let kinds = Vec::from_iter(problems.iter().map(|problem| problem.kind));
+            assert_eq!(kinds, [NetworkProblemKind::ExitsUndelivered]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_chain_that_fails_two_probes_in_a_row_is_unreachable() {
+        for (fault, chain) in [(Fault::SourceRead, 0), (Fault::DestinationRead, 1)] {
+            let survey = run_faulty_surveys(&[Some(fault); 2]).await;
+            assert_eq!(survey.unreachable_chains, [ChainId(chain)]);
+            let survey = run_faulty_surveys(&[Some(fault), None, Some(fault)]).await;
+            assert_eq!(survey.unreachable_chains, []);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unfinished_first_survey_is_a_problem() {
+        let (gateway, _) = build_gateway();
+        let problem = gateway.wait_for_first_survey().await.unwrap_err();
+        assert_eq!(problem.kind, NetworkProblemKind::SurveyPending);
+        gateway.survey.send_replace(Some(DeliverySurvey::default()));
+        assert_eq!(gateway.wait_for_first_survey().await, Ok(()));
+    }
 
     #[test]
     fn source_cannot_invent_an_undelivered_exit_or_its_age() {

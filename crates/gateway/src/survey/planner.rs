@@ -47,6 +47,7 @@ struct PairState {
     policy_versions: (u64, RegistryVersion),
     /// The round of its last probe, or in which it fell behind.
     waiting_since_round: u64,
+    has_failed_probe: bool,
 }
 
 fn get_position(positions: &[Position], chain: ChainId) -> Position {
@@ -93,6 +94,7 @@ impl Planner {
                         finding: Finding { position: start, certified_at_ms: None },
                         policy_versions,
                         waiting_since_round: self.round,
+                        has_failed_probe: false,
                     });
                 let Finding { position, certified_at_ms } = &mut pair.finding;
                 if let Some(held) = held_ranges.get(&destination)
@@ -120,12 +122,15 @@ impl Planner {
         select_probes(confirmed).chain(select_probes(unconfirmed)).collect()
     }
 
-    /// `finding` is `None` if the probe failed.
-    pub fn record_probe(&mut self, probe: Probe, finding: Option<Finding>) {
-        if let Some(pair) = self.pairs.get_mut(&(probe.source, probe.destination)) {
-            (pair.finding, pair.waiting_since_round) =
-                (finding.unwrap_or(pair.finding), self.round + 1);
-        }
+    /// `finding` is `None` if the probe failed. Returns the pair's latest finding, and whether this
+    /// probe and the previous one have both failed.
+    pub fn record_probe(&mut self, probe: Probe, finding: Option<Finding>) -> (Finding, bool) {
+        let pair = self.pairs.get_mut(&(probe.source, probe.destination));
+        let pair = pair.expect("the probe is of the last plan");
+        let had_failed = std::mem::replace(&mut pair.has_failed_probe, finding.is_none());
+        (pair.finding, pair.waiting_since_round) =
+            (finding.unwrap_or(pair.finding), self.round + 1);
+        (pair.finding, had_failed && finding.is_none())
     }
 }
 
