@@ -1,7 +1,15 @@
-# S14: many clients delay large withdrawal
+# S14: many clients delay a large withdrawal
 
-**Found by** an independent tester, a model. **Open.** Its expected failures: `hub/many_clients_starve_large_withdrawal.py`.
+**Found by** an independent tester, a model, with `hub/many_clients_starve_large_withdrawal.py`.
 
-Beside 20 clients that exhaust the exit quota, a withdrawal of 1,000 outputs waits for over a minute.
+Beside 20 clients that exhausted the exit quota, a withdrawal of 1,000 outputs had no receipt after 75 s. An equal share covers it in 42 s.
 
-**Cause,** by reading. Not traced. The fix of S10 was measured beside one client.
+**Cause.** A reservation counted the other clients' exits only once it was the first. So each of the 20 turns before it let every client make 250 exits.
+
+**Fix.** A reservation counts from when it was made. Each holds the counts up to the next one's creation, and the queue their sum, so an exit updates two maps whatever the queue's length.
+
+The script's withdrawal now takes 42.0 s.
+
+**Limit.** The wait is that of an equal share, so it grows with the number of addresses.
+
+**Tests.** `large_withdrawal_waits_only_until_an_equal_share_covers_it` and `exits_during_a_removed_reservation_count_only_for_earlier_ones`.

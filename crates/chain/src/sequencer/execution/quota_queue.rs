@@ -2,7 +2,8 @@
 //!
 //! A refused client joins the queue, and the first one has a reservation. Each other client may make as
 //! many exits as that has, and must then leave it in the bucket. So an unused reservation holds back only
-//! its own size, and only from clients that use more.
+//! its own size, and only from clients that use more. Exits count from when the first client joined, so
+//! the turns in the queue overlap, and a client waits only until an equal share covers its withdrawal.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,39 +16,70 @@ use tokio::time::Instant;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RESERVATIONS: usize = 1_024;
 
+type ExitCounts = BTreeMap<ClientId, u64>;
+
 #[derive(Default)]
-pub struct QuotaQueue(VecDeque<Reservation>);
+pub struct QuotaQueue {
+    reservations: VecDeque<Reservation>,
+    /// The sum of the reservations' `used_counts`: each client's exits since the first was made.
+    total_counts: ExitCounts,
+}
 
 struct Reservation {
     client: ClientId,
     exit_count: u64,
     expires_at: Instant,
-    /// Each client's exits since this reservation became the first.
-    used_counts: BTreeMap<ClientId, u64>,
-}
-
-impl Reservation {
-    /// Returns how many more exits `client` can make before it has made `exit_count`.
-    fn get_remaining_count(&self, client: ClientId) -> u64 {
-        self.exit_count.saturating_sub(self.used_counts.get(&client).copied().unwrap_or(0))
-    }
+    /// Each client's exits between the creation of this reservation and that of the next.
+    used_counts: ExitCounts,
 }
 
 impl QuotaQueue {
     pub fn remove_expired(&mut self, now: Instant) {
-        self.0.retain(|reservation| now < reservation.expires_at);
+        for index in (0..self.reservations.len()).rev() {
+            if self.reservations[index].expires_at <= now {
+                self.remove_reservation(index);
+            }
+        }
+        self.remove_fulfilled();
+    }
+
+    /// Returns how many more exits `client` can make before it has made as many as the first reserves.
+    fn get_remaining_count(&self, client: ClientId) -> u64 {
+        let used_count = self.total_counts.get(&client).copied().unwrap_or(0);
+        self.reservations.front().map_or(0, |first| first.exit_count.saturating_sub(used_count))
+    }
+
+    fn remove_reservation(&mut self, index: usize) {
+        let removed = self.reservations.remove(index).expect("the index is in the queue");
+        for (client, count) in removed.used_counts {
+            if index > 0 {
+                *self.reservations[index - 1].used_counts.entry(client).or_default() += count;
+            } else if let Some(total) = self.total_counts.remove(&client)
+                && total > count
+            {
+                self.total_counts.insert(client, total - count);
+            }
+        }
+    }
+
+    fn remove_fulfilled(&mut self) {
+        while self.reservations.front().is_some_and(|it| self.get_remaining_count(it.client) == 0) {
+            self.remove_reservation(0);
+        }
     }
 
     /// Returns the exits that `client` must leave to another.
     pub fn get_reserved_count(&self, client: ClientId) -> u64 {
-        let first = self.0.front().filter(|first| first.get_remaining_count(client) == 0);
-        first.map_or(0, |first| first.get_remaining_count(first.client))
+        let first = self.reservations.front().filter(|_| self.get_remaining_count(client) == 0);
+        first.map_or(0, |first| self.get_remaining_count(first.client))
     }
 
     pub fn record_exits(&mut self, client: ClientId, exit_count: u64) {
-        let Some(first) = self.0.front_mut().filter(|_| exit_count > 0) else { return };
-        *first.used_counts.entry(client).or_default() += exit_count;
-        self.0.pop_front_if(|first| first.get_remaining_count(first.client) == 0);
+        let Some(last) = self.reservations.back_mut().filter(|_| exit_count > 0) else { return };
+        for counts in [&mut last.used_counts, &mut self.total_counts] {
+            *counts.entry(client).or_default() += exit_count;
+        }
+        self.remove_fulfilled();
     }
 
     /// Reserves `output_count` exits, and at least half a second of `quota`. A client that needs more
@@ -60,20 +92,26 @@ impl QuotaQueue {
         now: Instant,
     ) {
         let expires_at = now + RESERVATION_TIMEOUT;
-        if let Some(index) = self.0.iter().position(|reservation| reservation.client == client) {
-            if output_count <= self.0[index].get_remaining_count(client) {
-                self.0[index].expires_at = expires_at;
+        if let Some(index) = self.reservations.iter().position(|it| it.client == client) {
+            let remaining_count = match index {
+                0 => self.get_remaining_count(client),
+                _ => self.reservations[index].exit_count,
+            };
+            if output_count <= remaining_count {
+                self.reservations[index].expires_at = expires_at;
                 return;
             }
-            self.0.remove(index);
+            self.remove_reservation(index);
+            self.remove_fulfilled();
         }
-        if self.0.len() < MAX_RESERVATIONS {
+        if self.reservations.len() < MAX_RESERVATIONS {
             let exit_count = output_count.max(u64::from(quota.exits_per_second) / 2);
-            self.0.push_back(Reservation {
+            let used_counts = ExitCounts::new();
+            self.reservations.push_back(Reservation {
                 client,
                 exit_count,
                 expires_at,
-                used_counts: BTreeMap::new(),
+                used_counts,
             });
         }
     }
@@ -109,5 +147,42 @@ mod tests {
         queue.record_refusal(ClientId(0), 2, QUOTA, now);
         queue.record_exits(ClientId(0), 50);
         assert_eq!(list_reserved_counts(&queue), [50, 0, 0]);
+    }
+
+    #[test]
+    fn exits_during_a_removed_reservation_count_only_for_earlier_ones() {
+        let (mut queue, now) = (QuotaQueue::default(), Instant::now());
+        queue.record_refusal(ClientId(0), 200, QUOTA, now + RESERVATION_TIMEOUT);
+        queue.record_refusal(ClientId(3), 200, QUOTA, now);
+        queue.record_exits(ClientId(2), 200);
+        queue.record_refusal(ClientId(1), 100, QUOTA, now + RESERVATION_TIMEOUT);
+        queue.remove_expired(now + RESERVATION_TIMEOUT);
+        assert_eq!(list_reserved_counts(&queue), [0, 0, 200]);
+        queue.record_exits(ClientId(0), 200);
+        assert_eq!(list_reserved_counts(&queue), [100, 0, 0]);
+    }
+
+    #[test]
+    fn large_withdrawal_waits_only_until_an_equal_share_covers_it() {
+        const FLOOD_CLIENT_COUNT: u64 = 20;
+        let quota = Quota { exits_per_second: 500, burst_seconds: 4 };
+        let (mut queue, now, mut available_count) = (QuotaQueue::default(), Instant::now(), 0);
+        // Each step refills 100 exits, and starts with another flooding client.
+        let refilled_count = (0..10_000).find_map(|step| {
+            available_count += 100;
+            let flood = (0..FLOOD_CLIENT_COUNT).map(|index| (step + index) % FLOOD_CLIENT_COUNT);
+            for (client, count) in flood.map(|client| (client, 100)).chain([(99, 1_000)]) {
+                if count + queue.get_reserved_count(ClientId(client)) > available_count {
+                    queue.record_refusal(ClientId(client), count, quota, now);
+                } else if count == 1_000 {
+                    return Some(100 * step);
+                } else {
+                    available_count -= count;
+                    queue.record_exits(ClientId(client), count);
+                }
+            }
+            None
+        });
+        assert!(refilled_count.unwrap() <= (FLOOD_CLIENT_COUNT + 1) * 1_000, "{refilled_count:?}");
     }
 }
