@@ -172,6 +172,14 @@ impl<S: Service> RpcClient<S> {
         }
     }
 
+    /// Closes the connection, and fails the calls that wait on it. The next call opens a new one.
+    pub fn close_connection(&self) {
+        let session = self.0.session.lock().take();
+        if let Some(session) = session {
+            session.queue.close(TransportError::closed_locally(self.0.node));
+        }
+    }
+
     /// Waits until there is a connection. If the future is dropped, the attempt continues.
     pub async fn connect(&self) -> Result<(), TransportError> {
         self.get_session().wait_until_established().await

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, MutexGuard};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Chain;
 use crate::state::Epoch;
@@ -72,6 +72,12 @@ pub struct AttestationCollector<'a> {
     return_time: Mutex<Instant>,
     /// From when a witness in transit may be hedged. The one epoch that does so holds the lock.
     transit_hedge_time: AsyncMutex<Instant>,
+}
+
+async fn poll_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(RETRY_INTERVAL).await;
+    }
 }
 
 impl<'a> AttestationCollector<'a> {
@@ -206,11 +212,6 @@ impl<'a> AttestationCollector<'a> {
         is_in_transit: impl Fn() -> bool,
     ) -> Option<MutexGuard<'_, Instant>> {
         sleep(delay).await;
-        let wait_for_arrival = async {
-            while is_in_transit() {
-                sleep(RETRY_INTERVAL).await;
-            }
-        };
         let acquire_lock = async {
             let time = self.transit_hedge_time.lock().await;
             sleep_until(*time).await;
@@ -218,7 +219,7 @@ impl<'a> AttestationCollector<'a> {
         };
         tokio::select! {
             biased;
-            () = wait_for_arrival => None,
+            () = poll_until(|| !is_in_transit()) => None,
             time = acquire_lock => Some(time),
         }
     }
@@ -236,7 +237,9 @@ impl<'a> AttestationCollector<'a> {
         let mut failure = String::new();
         let get_checker = |index: usize| &self.checkers[index % self.checkers.len()];
         let (mut calls, mut pending_indexes) = (FuturesUnordered::new(), BTreeSet::new());
-        let (mut hedge_count, mut transit_hedge) = (0, None::<(usize, MutexGuard<Instant>)>);
+        let (mut hedge_count, mut transit_hedge) = (0_usize, None::<(usize, MutexGuard<Instant>)>);
+        // Set once the duplicate is in transit too. Each further checker then gets a limited time.
+        let mut transfer_timeout = None;
         while attestations.len() < threshold && !(calls.is_empty() && indexes.is_empty()) {
             let needs_call = attestations.len() + calls.len() < threshold + hedge_count;
             let connect = async {
@@ -248,7 +251,18 @@ impl<'a> AttestationCollector<'a> {
             let last_index = pending_indexes.last().copied();
             let is_in_transit =
                 || last_index.is_some_and(|index| get_checker(index).has_slow_transfer());
-            let hedge = self.wait_for_hedge(hedge_delay, is_in_transit);
+            let holds_lock = transit_hedge.is_some();
+            let hedge = async {
+                if !holds_lock {
+                    return self.wait_for_hedge(hedge_delay, is_in_transit).await;
+                }
+                match transfer_timeout {
+                    None => _ = timeout(hedge_delay, poll_until(is_in_transit)).await,
+                    // Even a cancelled call sends what the socket's buffers hold.
+                    Some(_) => sleep(MAX_HEDGE_DELAY).await,
+                }
+                None
+            };
             tokio::select! {
                 biased;
                 Some((index, result)) = calls.next() => {
@@ -267,6 +281,8 @@ impl<'a> AttestationCollector<'a> {
                         Err(Failure::Refused(refusal)) => return Err(refusal),
                         Err(Failure::Retriable(cause)) => {
                             failure = cause;
+                            // The next timed call waits for a hedge of its own.
+                            hedge_count = hedge_count.saturating_sub(transfer_timeout.is_some().into());
                             self.preferred_index.fetch_max(index + 1, Ordering::Relaxed);
                         }
                     }
@@ -278,7 +294,7 @@ impl<'a> AttestationCollector<'a> {
                             self.preferred_index.fetch_max(index, Ordering::Relaxed);
                         }
                         pending_indexes.insert(index);
-                        let call = self.call_checker(get_checker(index), request);
+                        let call = self.try_checker(get_checker(index), request, transfer_timeout);
                         calls.push(async move { (index, call.await) });
                     }
                     Err(error) => (failure, indexes.start) = (error.to_string(), indexes.end),
@@ -286,6 +302,9 @@ impl<'a> AttestationCollector<'a> {
                 lock = hedge, if !needs_call && !indexes.is_empty() => {
                     hedge_count += 1;
                     let slow_index = last_index.expect("a call is pending");
+                    if holds_lock && is_in_transit() {
+                        transfer_timeout = Some(hedge_delay);
+                    }
                     transit_hedge = transit_hedge.or(lock.map(|time| (slow_index, time)));
                     self.preferred_index.fetch_max(slow_index + 1, Ordering::Relaxed);
                 }
@@ -294,6 +313,33 @@ impl<'a> AttestationCollector<'a> {
         drop(calls);
         pending_indexes.into_iter().for_each(|index| get_checker(index).cancel_slow_transfer());
         Ok(failure)
+    }
+
+    /// Cancels the call if its transfer is slow after `transfer_timeout`, which bounds what it adds to a
+    /// slow link that all checkers share.
+    async fn try_checker(
+        &self,
+        checker: &RpcClient<CheckerService>,
+        request: &CheckWitness,
+        transfer_timeout: Option<Duration>,
+    ) -> Result<Attestation, Failure> {
+        let call = self.call_checker(checker, request);
+        let Some(transfer_timeout) = transfer_timeout else { return call.await };
+        let wait_for_timeout = async {
+            sleep(transfer_timeout).await;
+            poll_until(|| checker.has_slow_transfer()).await;
+        };
+        tokio::select! {
+            biased;
+            result = call => return result,
+            () = wait_for_timeout => {}
+        }
+        // A later epoch's call would keep the connection open, and wait behind this witness.
+        checker.close_connection();
+        let node = checker.get_node_id();
+        Err(Failure::Retriable(format!(
+            "the witness has not reached {node} in {transfer_timeout:?}"
+        )))
     }
 
     async fn call_checker(

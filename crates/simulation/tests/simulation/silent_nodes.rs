@@ -94,3 +94,12 @@ fn a_slow_link_to_one_checker_delays_a_large_batch_by_less_than_5_s() {
     let (delay_ms, sent_bytes) = withdraw_with_slow_checkers(1, 20);
     assert!(delay_ms < 5_000 && sent_bytes > 0, "{delay_ms} ms, {sent_bytes} bytes");
 }
+
+#[test]
+fn slow_links_to_most_checkers_delay_a_large_batch_by_less_than_the_deadline() {
+    for slow_count in [2, 3] {
+        let (delay_ms, _) = withdraw_with_slow_checkers(slow_count, 50);
+        println!("{delay_ms} ms with {slow_count} slow checkers");
+        assert!(delay_ms < 10_000);
+    }
+}
