@@ -92,6 +92,27 @@ impl Service for RescanProgressService {
     }
 }
 
+/// Tells a destination the sources to which its primary relayer has no connection, whenever they change.
+pub struct UnreachableSourcesService;
+
+impl Service for UnreachableSourcesService {
+    const ID: u8 = 51;
+    const NAME: &str = "unreachable-sources";
+    type Request = ();
+    type Response = BTreeSet<ChainId>;
+    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_RESPONSE_BYTES: usize = TARGET_MESSAGE_BYTES;
+    const MAX_CONNECTIONS_PER_PEER: usize = 2;
+    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
+    /// The subscription's connection detects a silent peer, so this one need not.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(30));
+    const PING_TIMEOUT: Duration = SubscriptionService::PING_TIMEOUT;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        SubscriptionService::is_allowed(client, server)
+    }
+}
+
 /// A relayer's subscriptions at a source's sequencer.
 pub struct PublisherService;
 

@@ -1,6 +1,6 @@
 //! Shares the router between a relayer's tasks, and wakes the ones that it has work for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -11,7 +11,7 @@ use buttonwood_protocol::ChainId;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::Incoming;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::RelayerSettings;
 use crate::router::{Router, SessionId, SessionKey};
@@ -21,6 +21,7 @@ pub(crate) struct Relay {
     pub context: NodeContext,
     pub settings: RelayerSettings,
     pub connected_source_count: AtomicUsize,
+    pub unreachable_sources: watch::Sender<BTreeSet<ChainId>>,
     /// Held only for table and queue operations. Decoding, encoding and TLS run outside it.
     state: Mutex<State>,
 }
@@ -56,8 +57,8 @@ impl Monitored for Relay {
 
 impl Relay {
     pub fn new(context: NodeContext, settings: RelayerSettings) -> Self {
-        let (connected_source_count, state) = Default::default();
-        Self { context, settings, connected_source_count, state }
+        let (connected_source_count, unreachable_sources, state) = Default::default();
+        Self { context, settings, connected_source_count, unreachable_sources, state }
     }
 
     pub fn modify_router<R>(self: &Arc<Self>, modify: impl FnOnce(&mut Router) -> R) -> R {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use buttonwood_delivery::DeliveryPath;
 use buttonwood_delivery::wire::{
-    Delivery, REQUEST_BYTES_PER_SECOND, REQUEST_OVERHEAD_BYTES, RelayRequest, RescanProgressService,
+    Delivery, REQUEST_BYTES_PER_SECOND, REQUEST_OVERHEAD_BYTES, RelayRequest,
+    RescanProgressService, UnreachableSourcesService,
 };
 use buttonwood_protocol::{ChainId, NodeRecord, measure_encoding};
 use buttonwood_runtime::{BoxFuture, RateLimiter, Throttle};
@@ -22,6 +23,8 @@ use crate::router::{SessionError, SessionId};
 const REQUEST_BURST_BYTES: u64 = 4 << 20;
 /// A destination needs one request for its rescans' progress in each round.
 const PROGRESS_REQUESTS_PER_SECOND: u64 = 2;
+/// Spaces the reports of unreachable sources, which a source could otherwise cause at will.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
 enum ConnectionError {
@@ -79,6 +82,31 @@ pub(crate) fn serve_rescan_progress(relay: Arc<Relay>) -> BoxFuture<'static, ()>
         }
         std::future::ready(progress)
     })
+}
+
+pub(crate) async fn report_unreachable_sources(
+    relay: Arc<Relay>,
+    mut incoming: Incoming<UnreachableSourcesService>,
+) {
+    loop {
+        let (_, sender, mut receiver) = incoming.next().await;
+        let mut sources = relay.unreachable_sources.subscribe();
+        let send_reports = async move {
+            loop {
+                let report = sources.borrow_and_update().clone();
+                sender.send(&report).await.ok()?;
+                tokio::time::sleep(MIN_REPORT_INTERVAL).await;
+                sources.changed().await.ok()?;
+            }
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = receiver.receive() => {}
+                None::<Infallible> = send_reports => {}
+            }
+        });
+    }
 }
 
 async fn send_deliveries(

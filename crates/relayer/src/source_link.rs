@@ -14,16 +14,18 @@ use buttonwood_protocol::{ChainId, ClaimBundle, NodeId, measure_encoding};
 use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, Sender, TransportError};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::relay::Relay;
 use crate::router::SizedDelivery;
-use crate::sequencer_search::{connect_to_sequencer, connect_to_successor};
+use crate::sequencer_search::{SourceChannel, connect_to_sequencer, connect_to_successor};
 
 /// Spaces the messages with subscriptions and credit, so that destinations share them.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 /// Spaces the connections to a source that keeps closing them.
 const MIN_CONNECTION_INTERVAL: Duration = Duration::from_millis(250);
+/// A source is reported as unreachable after this long without a connection, which exceeds most elections.
+const UNREACHABLE_DELAY: Duration = Duration::from_secs(1);
 /// The delay after a source has broken the protocol.
 const FAULT_DELAY: Duration = Duration::from_secs(2);
 /// A message is charged at least this, which bounds a source's message rate too.
@@ -66,7 +68,7 @@ pub(crate) async fn run_source_link(relay: Arc<Relay>, source: ChainId, wakeups:
     loop {
         let (sequencer, sender, receiver) = match successor.take() {
             Some(channel) => channel,
-            None => connect_to_sequencer(endpoint, source).await,
+            None => connect_to_source(&relay, source).await,
         };
         let connected_at = Instant::now();
         relay.connected_source_count.fetch_add(1, Ordering::Relaxed);
@@ -93,6 +95,18 @@ pub(crate) async fn run_source_link(relay: Arc<Relay>, source: ChainId, wakeups:
         }
         sleep_until(connected_at + MIN_CONNECTION_INTERVAL).await;
     }
+}
+
+async fn connect_to_source(relay: &Relay, source: ChainId) -> SourceChannel {
+    let mut connect = std::pin::pin!(connect_to_sequencer(&relay.context.endpoint, source));
+    let delay = relay.context.get_host().stretch_interval(UNREACHABLE_DELAY);
+    if let Ok(channel) = timeout(delay, &mut connect).await {
+        return channel;
+    }
+    relay.unreachable_sources.send_if_modified(|sources| sources.insert(source));
+    let channel = connect.await;
+    relay.unreachable_sources.send_if_modified(|sources| sources.remove(&source));
+    channel
 }
 
 struct SourceLink<'a> {

@@ -17,7 +17,7 @@ use buttonwood_runtime::Throttle;
 use buttonwood_transport::{Receiver, RpcClient, Sender, Service, TransportError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use self::full_scan::FullScans;
 use self::primary::{Connection, ProbeWait};
@@ -51,6 +51,11 @@ const IDLE_RESCAN_DELAY: Duration = Duration::from_secs(10);
 const MIN_IDLE_ROUNDS: u32 = 2;
 /// One rescan round in this many asks the primary relayer, which may be the only honest one.
 const PRIMARY_RESCAN_PERIOD: usize = 3;
+/// After the primary relayer reports an unreachable source, a round starts at once, and this many ask other
+/// relayers without an idle delay. Two that credit its exits replace the primary.
+const URGENT_ROUND_COUNT: usize = 3;
+/// Spaces those early starts, which bounds the rounds that lying relayers and sources can cause.
+const MIN_URGENT_RESCAN_INTERVAL: Duration = Duration::from_secs(20);
 /// A round that follows one without credits sweeps from this to twice as many gaps. The count is
 /// random, so that a gap does not meet the same relayer in every sweep.
 const MIN_SWEEP_GAPS: u64 = 12;
@@ -233,10 +238,17 @@ impl<S: ClaimSink> Subscriber<'_, S> {
         let (mut full_scans, mut first_source_index) = (FullScans::default(), 0);
         let mut round_end = compute_round_end();
         let mut idle_round_count = 0_u32;
+        let (mut urgent_rounds, mut urgent_time) = (0..0, Instant::now());
         for round in 0.. {
-            sleep_until(round_end).await;
+            self.wait_for_round(round_end, urgent_time).await;
+            if Instant::now() >= urgent_time
+                && self.state.modify(|state| std::mem::take(&mut state.needs_urgent_rescan))
+            {
+                urgent_rounds = round..round + URGENT_ROUND_COUNT;
+                urgent_time = Instant::now() + host.stretch_interval(MIN_URGENT_RESCAN_INTERVAL);
+            }
             // Planning comes second, so that a slow connection does not make the gaps stale.
-            let channel = self.open_rescan_channel(round).await;
+            let channel = self.open_rescan_channel(round, urgent_rounds.contains(&round)).await;
             round_end = compute_round_end();
             // Even without a relayer, so that the monitor has the gaps that nobody examines.
             let unscanned = self.state.modify(SubscriberState::take_unscanned_sources);
@@ -257,7 +269,7 @@ impl<S: ClaimSink> Subscriber<'_, S> {
                 self.receive_deliveries(receiver, DeliveryPath::Rescan).await
             };
             let finish_round = async {
-                sleep_until(round_end).await;
+                self.wait_for_round(round_end, urgent_time).await;
                 self.advance_full_scans(&mut full_scans, &full_scan_gaps, relayer).await;
             };
             let result = tokio::select! {
@@ -267,18 +279,29 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             };
             if let Err(error) = result {
                 tracing::debug!(%error, "a rescan has failed");
-            } else if idle_round_count >= MIN_IDLE_ROUNDS {
-                let _ =
-                    timeout(IDLE_RESCAN_DELAY, self.state.wait_until(SubscriberState::has_changes))
-                        .await;
+            } else if idle_round_count >= MIN_IDLE_ROUNDS && !urgent_rounds.contains(&(round + 1)) {
+                tokio::select! {
+                    biased;
+                    () = self.state.wait_until(SubscriberState::has_changes) => {}
+                    () = self.wait_for_round(Instant::now() + IDLE_RESCAN_DELAY, urgent_time) => {}
+                }
             }
         }
     }
 
-    async fn open_rescan_channel(&self, round: usize) -> Option<Connection> {
+    /// Waits until `due_time`, or from `urgent_time` on until an urgent rescan is needed.
+    async fn wait_for_round(&self, due_time: Instant, urgent_time: Instant) {
+        let wait_for_report = async {
+            self.state.wait_until(|state| state.needs_urgent_rescan).await;
+            sleep_until(urgent_time).await;
+        };
+        let _ = timeout_at(due_time, wait_for_report).await;
+    }
+
+    async fn open_rescan_channel(&self, round: usize, is_urgent: bool) -> Option<Connection> {
         let mut relayers = self.relayers.lock().clone();
         let count = relayers.len();
-        if count > 1 && !(round + 1).is_multiple_of(PRIMARY_RESCAN_PERIOD) {
+        if count > 1 && (is_urgent || !(round + 1).is_multiple_of(PRIMARY_RESCAN_PERIOD)) {
             relayers[1..].rotate_left((round - round / PRIMARY_RESCAN_PERIOD) % (count - 1));
             relayers.rotate_left(1);
         }

@@ -1,6 +1,7 @@
 //! Chooses a destination's primary relayer, and replaces it when it fails, lies or falls silent.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, NodeId};
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::state::SubscriberState;
 use super::{MAX_RELAYER_OUTAGE, RelayerError, Subscriber};
-use crate::wire::{Delivery, RelayRequest, SubscriptionService};
+use crate::wire::{Delivery, RelayRequest, SubscriptionService, UnreachableSourcesService};
 use crate::{ClaimSink, DeliveryPath, list_relayers};
 
 /// The delay before the next relayer doubles until a connection lasts for [`STABLE_DURATION`].
@@ -147,6 +148,22 @@ impl<S: ClaimSink> Subscriber<'_, S> {
             Err(error) = self.send_requests(sender.clone()) => Err(error),
             replacement = self.replace_if_silent(relayer, &sender, penalties) => Ok(replacement),
             replacement = self.replace_if_outranked(relayer, penalties) => Ok(replacement),
+            never = self.watch_unreachable_sources(relayer) => match never {},
+        }
+    }
+
+    /// Its connection is opened late, so that a brief stay at `primary` costs no further handshake.
+    async fn watch_unreachable_sources(&self, primary: NodeId) -> Infallible {
+        loop {
+            sleep(self.context.get_host().stretch_interval(MAX_RECONNECT_DELAY)).await;
+            let channel = self.open_channel::<UnreachableSourcesService>(primary).await;
+            let Ok((_sender, mut receiver)) = channel else { continue };
+            while let Ok(sources) = receiver.receive().await {
+                self.state
+                    .modify(|state| state.record_unreachable_sources(sources, Instant::now()));
+                // Bounds the work that a lying relayer causes.
+                sleep(PROBE_INTERVAL).await;
+            }
         }
     }
 

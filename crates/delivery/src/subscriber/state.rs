@@ -21,6 +21,8 @@ const MIN_SUSPENSION: Duration = Duration::from_millis(50);
 const MAX_DROPPED_SUSPENSION: Duration = Duration::from_secs(1);
 const MAX_INVALID_SUSPENSION: Duration = Duration::from_secs(10);
 const FAILURE_MEMORY: Duration = Duration::from_secs(5);
+/// Within this time, further reports that one source is unreachable start no rescan.
+const UNREACHABLE_REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A reason to leave a relayer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +67,8 @@ pub(super) struct SubscriberState {
     /// The sources that need a new full scan.
     unscanned: BTreeSet<ChainId>,
     has_rescan_credited: bool,
+    /// Set when the primary relayer reports an unreachable source, until a rescan round starts.
+    pub needs_urgent_rescan: bool,
     blame: Blame,
     fault: Option<RelayerFault>,
     /// When the primary relayer last sent a message, and when it last sent a bundle.
@@ -88,6 +92,8 @@ struct SourceState {
     retry_position: Option<Position>,
     /// The duration and end of the last suspension.
     suspension: Option<(Duration, Instant)>,
+    /// When a report that it is unreachable last set `needs_urgent_rescan`.
+    reported_at: Option<Instant>,
 }
 
 impl SourceState {
@@ -150,6 +156,16 @@ impl SubscriberState {
             self.drop_subscriptions(now);
         }
         self.unscanned.extend(self.list_sources());
+    }
+
+    pub fn record_unreachable_sources(&mut self, sources: BTreeSet<ChainId>, now: Instant) {
+        for (_, source) in self.sources.iter_mut().filter(|(chain, _)| sources.contains(chain)) {
+            if source.window > 0
+                && source.reported_at.is_none_or(|time| time + UNREACHABLE_REPORT_INTERVAL <= now)
+            {
+                (source.reported_at, self.needs_urgent_rescan) = (Some(now), true);
+            }
+        }
     }
 
     /// Leaves out the blocked ones.

@@ -65,6 +65,22 @@ fn destination_leaves_a_paused_relayer() {
 }
 
 #[test]
+fn a_cut_link_between_a_source_and_the_primary_relayer_delays_no_exit_by_10_s() {
+    // The cut falls at different times among the rescans, of a busy and of an idle destination.
+    for idle_ms in (0..40_000).step_by(1_700) {
+        let mut cluster = start_with_one_credit();
+        cluster.run_for_ms(idle_ms);
+        let ends = [get_replica(SOURCE, 0), PRIMARY_RELAYER].map(|node| cluster.machines[&node]);
+        cluster.simulation.block_links(&ends[..1], &ends[1..]);
+        cluster.simulation.block_links(&ends[1..], &ends[..1]);
+        for credit_count in 2..8 {
+            cluster.publish_exits(SOURCE, 1);
+            cluster.wait_for_credits(DESTINATION, credit_count, Duration::from_secs(10));
+        }
+    }
+}
+
+#[test]
 fn dropped_bundle_is_delivered_again_although_a_later_one_committed() {
     let mut cluster = start_with_one_credit();
     cluster.get_chain(DESTINATION).lock_state().drop_count = 1;
