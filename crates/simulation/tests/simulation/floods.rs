@@ -132,6 +132,17 @@ fn a_client_that_takes_its_share_of_the_refusal_records_leaves_others_theirs() {
     });
     assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::InsufficientBalance);
     assert!(measure_withdrawal_ms(&mut cluster, 1) < MAX_CLAIM_TIME.as_millis() as u64);
+
+    // An unrecorded overdraft can still execute, so a later payment to its wallet must not overtake it.
+    let operations = cluster.run_as_operator("signing", |client| async move {
+        let (recipient, token) = (client.get_wallet(1), get_token(SOURCE));
+        let action = Action::Transfer { recipient, token, amount: Amount(1) };
+        vec![sign_overdraft(&client), client.sign_action(SOURCE, 0, u64::MAX, action)]
+    });
+    // The client's allowance for invalid requests refills meanwhile.
+    cluster.simulation.run_for(120 * SECOND);
+    let batch = start_flood(&mut cluster, SOURCE, vec![SubmitOperations { operations }.into()]);
+    assert_eq!(cluster.wait_for_task("submitting", batch), [ErrorCode::Overloaded; 2]);
 }
 
 #[test]

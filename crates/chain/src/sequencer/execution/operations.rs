@@ -140,10 +140,12 @@ impl Execution<'_> {
                 self.executor.draft.content.byte_count += REFUSAL_BYTES;
                 let signing = (key, operation.valid_until_ms);
                 let is_funded = self.is_sender_funded(&verified);
-                Err(self
-                    .executor
-                    .refusals
-                    .record_refusal(client, is_funded, signing, error, time_ms))
+                let refusals = &mut self.executor.refusals;
+                let error = refusals.record_refusal(client, is_funded, signing, error, time_ms);
+                if error.is_retriable() {
+                    decisions.mark_undecided(&verified, &error);
+                }
+                Err(error)
             }
         }
     }
