@@ -26,6 +26,7 @@ mod retransmission;
 mod shared_fetch;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod stagger;
 mod supervisor_memory;
 mod throttle;
 #[cfg_attr(not(target_os = "linux"), path = "unsupported_write_ring.rs")]
@@ -49,6 +50,7 @@ pub use rate_limiter::RateLimiter;
 pub use resolver::{NameLookup, look_up_name};
 pub use retransmission::shorten_retransmission_timeout;
 pub use shared_fetch::SharedFetch;
+pub use stagger::race_staggered;
 pub use supervisor_memory::SupervisorMemory;
 pub use throttle::Throttle;
 pub use write_ring::WriteRing;

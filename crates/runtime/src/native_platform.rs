@@ -27,6 +27,8 @@ const KEEPALIVE: TcpKeepalive =
 /// read takes up to 4 MiB of memory, which no limit counts, and the work to produce them.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// After this, a name's next address is tried beside a silent one, as RFC 8305 recommends.
+const ADDRESS_STAGGER_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct NativePlatform(pub NameLookup);
 
@@ -110,7 +112,10 @@ impl Platform for NativePlatform {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Socket>> {
         Box::pin(async move {
-            let stream = TcpStream::connect(&*resolve_address(address, self.0).await?).await?;
+            let addresses = resolve_address(address, self.0).await?;
+            let attempts = addresses.into_iter().map(TcpStream::connect).collect();
+            let result = crate::race_staggered(attempts, ADDRESS_STAGGER_INTERVAL).await;
+            let (_, stream) = result.ok_or(io::ErrorKind::AddrNotAvailable)??;
             // A connection to an unbound local port in the ephemeral range can connect to itself,
             // and would then keep the port's owner from binding it.
             if stream.local_addr()? == stream.peer_addr()? {
@@ -147,6 +152,26 @@ mod tests {
         let duplicate = SockRef::from(&stream).try_clone().unwrap();
         let _socket = configure_stream(stream).unwrap();
         assert!(duplicate.keepalive().unwrap());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn name_with_a_silent_first_address_connects_to_the_second() {
+        static ADDRESSES: std::sync::OnceLock<Vec<std::net::SocketAddr>> =
+            std::sync::OnceLock::new();
+        let listeners = [0, LISTEN_BACKLOG].map(|backlog| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket.listen(backlog).unwrap()
+        });
+        let addresses =
+            ADDRESSES.get_or_init(|| listeners.iter().flat_map(TcpListener::local_addr).collect());
+        // This fills the first listener's backlog, so the kernel drops further SYNs.
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let platform = NativePlatform(|_| Ok(ADDRESSES.wait().clone()));
+        let connect =
+            tokio::time::timeout(Duration::from_secs(30), platform.connect("dual.test:1"));
+        connect.await.unwrap().unwrap();
     }
 
     #[cfg(target_os = "linux")]

@@ -24,11 +24,11 @@ mod rpc_server;
 mod send_queue;
 mod series;
 mod service;
-mod stagger;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tls;
 
+pub use buttonwood_runtime::race_staggered;
 pub use channel::{Incoming, Receiver, Sender};
 pub use directory::Directory;
 pub use endpoint::Endpoint;
@@ -38,4 +38,3 @@ pub use progress::TransferProgress;
 pub use rpc_client::RpcClient;
 pub use rpc_server::{RpcHandler, serve_rpc};
 pub use service::{LeaderService, Message, Redirect, Service};
-pub use stagger::race_staggered;
