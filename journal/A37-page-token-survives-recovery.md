@@ -1,7 +1,23 @@
-# A37: page token survives recovery
+# A37: a page token survives a recovery
 
-**Found by** an independent tester, a model. **Open.** Its expected failures: `cli/history_follower_skips_after_recovery.py`.
+**Found by** an independent tester, a model, with `cli/history_follower_skips_after_recovery.py`.
 
-A history page token from before a recovery skips certified entries without an error.
+A client that followed a wallet with a token from before a recovery skipped certified entries without an error. The token named a height and an index, which the new history reuses.
 
-**Cause,** by reading. A token names a height, but not that epoch's hash.
+**Fix.** A token now ends with an anchor: the hash of its entry, or of the page's header if it names no entry. The gateway reads the page, and then checks the anchor.
+
+Released Rust clients parse an entry's `page_token` as 8 bytes, so that field stays, and the longer token is in `checked_page_token`. The SDKs and the command line use it.
+In a network with a retired key, which every recovery leaves, a short token of an oldest-first listing must name an entry of its wallet.
+
+| Rejected | Why |
+|---|---|
+| A check value in the id's top bits | A chain can reach 2^32 epochs, which leaves 8 bits |
+| Refusing a token above the certified height | It misses a chain that has passed that height again, and broke the test of the highest token |
+
+**Limits.** A short token passes if the new history has an entry of that wallet at the same height and index, or while the gateway lacks the rotation.
+A short `next_page_token` of an earlier release that names no entry, which only a page that ended at its work limit gave, is refused in a network with a retired key.
+
+**Cost.** One more chain call for each continued page. It reads an old entry, so it can need the object store.
+
+**Tests.** `check_history_tokens` in `listings.rs`, and `check_recorded_tokens` in `formats/upgrade.rs`. The upgrade tests compared tokens for equality. They now require
+that a new token starts with the released one, and that both give the same page.

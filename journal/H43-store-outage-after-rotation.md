@@ -1,7 +1,14 @@
-# H43: store outage after rotation
+# H43: an outage of the object store after a rotation
 
-**Found by** an independent tester, a model. **Open.** Its expected failures: `leads/resumed_chain_needs_store.py`, `leads/retired_claim_stalls_chain_without_store.py`.
+**Found by** an independent tester, a model, with `leads/resumed_chain_needs_store.py`, `leads/retired_claim_stalls_chain_without_store.py` and `leads/rotation_during_store_outage.py`.
 
-After a rotation of the aggregator's key, an object store outage stops a chain that claims an old exit or resumes after a long pause. A rotation during the outage can stop every chain with a claim in flight.
+After a rotation of the aggregator's key, an outage of the store stopped a chain that claimed an old exit or resumed after a long pause. A rotation during the outage could stop every chain.
 
-**Cause,** by reading. The leaves of a retirement proof are read from the store.
+**Cause.** The leaves of a retirement proof were computed from archived checkpoints.
+
+**Fix.** The rows that held 8 bytes of each checkpoint's hash, for [L7](L7-claim-under-missing-checkpoint.md), now hold all 32, and the leaves come from them.
+
+**Cost.** Each checkpoint takes 32 bytes of each aggregator replica's disk for ever, instead of 8. At 20 checkpoints a second that is 55 MB a day, by calculation.
+The checkpoints of earlier releases need the store until the backfill has ended.
+
+**Test.** `retirement_proofs_need_no_archive_record`.

@@ -5,10 +5,10 @@ With --control the key is not rotated.
 """
 
 import sys
+import threading
 from pathlib import Path
 
 from network import HarnessError, log, run_test, wait_until
-from operator_load import Load
 
 sys.path.append(str(Path(__file__).parents[1] / "storage"))
 from object_store_mock import ObjectStoreMock
@@ -34,10 +34,15 @@ def test_rotation(network, is_control):
         network.copy_bundle(name)
     wait_until(lambda: network.send_transfers(0, 1, 5), 3, 0.5)  # Two flushes free the local copy.
     store.mode = "unavailable"
-    load = Load(network, range(3))
-    load.interval_seconds = 0.005
-    load.start_workers()
-    wait_until(lambda: len(load.records) > 40, 10, 0.01)
+    load_results = []
+
+    def send_load(chain):
+        while store.mode == "unavailable":
+            load_results.append(network.submit_operation(network.sign_withdrawal(chain, (chain + 1) % 3, 1), 1))
+
+    for index in range(12):
+        threading.Thread(target=send_load, args=(index % 3,), daemon=True).start()
+    wait_until(lambda: len(load_results) > 40, 10, 0.01)
     log("checkpoint", network.call_checked("GetNetworkStatus", {})["checkpoint"]["sequence"])
     if not is_control:
         network.run_operator("rotate-key", "aggregator", "--public-key", public_key)
