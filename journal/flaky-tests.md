@@ -46,3 +46,9 @@ Each run below is the test's trace and assertions, at alternating cadences, pinn
 With 11 clusters on 8 cores, the load average was 300 to 500. In the three failures a fault was skipped because the leader changed in each of its three
 attempts. The nodes' logs of that series were not kept. In the last series, 21 runs repeated a fault after a change of leader.
 Of 0.1.0's 45 stalled faults, 36 were such retries. Its attempts shared one deadline, which left a retry little or no time. Since `41142dd` each has its own.
+
+## A fixed delay in `move_faults`
+
+`a_disk_that_is_lost_at_the_switch_of_a_peer_loses_no_entry` failed its own precondition once relayers had one more connection, which changed the schedule. It cut a link 0.8 s after
+the copies, to follow the move's last check of the group. That check now ended between 0.8 and 0.9 s, saw the cut, and rightly held the move. The old process stops at 1.5 s.
+The four tests now use the first delay from 0.8 to 1.2 s that follows the check, and fail if none does. Their assertions are unchanged.

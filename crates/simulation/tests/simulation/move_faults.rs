@@ -1,5 +1,7 @@
 //! Faults at single steps of `deploy apply`.
 
+use std::time::Duration;
+
 use buttonwood_deployment::Operator;
 use buttonwood_protocol::{GroupId, Height, NodeId};
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
@@ -79,12 +81,28 @@ fn count_copies(cluster: &Cluster) -> usize {
     cluster.get_counters().get_count("placement: copies") as usize
 }
 
-/// After `copy_count` copies, one peer of the moved replica of `group` stops receiving entries, too late
-/// for the last check of the group. The other loses its disk at the switch, or while the move waits for it.
-fn lose_disk_at_switch(cluster: &mut Cluster, apply: &Command, group: GroupId, copy_count: usize) {
+/// The arguments of [`try_disk_loss`]: a cluster in which a move has started, and its number of copies.
+type StartedMove = (Cluster, Workload, Command, usize);
+
+/// Runs [`try_disk_loss`] with the shortest delay that follows the last check of the group, whose time
+/// depends on the simulation's schedule.
+fn lose_disk_at_switch(group: GroupId, start_move: impl Fn() -> StartedMove) {
+    let mut delays = (8..=12).map(|tenths| SECOND * tenths / 10);
+    assert!(
+        delays.any(|delay| try_disk_loss(start_move(), group, delay)),
+        "the move has not passed its last check of the group"
+    );
+}
+
+/// `delay` after the copies, one peer of the moved replica of `group` stops receiving entries. Returns
+/// `false` if the last check of the group has noticed that. Otherwise the other peer loses its disk at the
+/// switch, or while the move waits for it.
+fn try_disk_loss(started: StartedMove, group: GroupId, delay: Duration) -> bool {
+    let (mut owned_cluster, workload, apply, copy_count) = started;
+    let cluster = &mut owned_cluster;
     let replica = find_moved_replica(cluster, group);
     cluster.wait_until("copying", |cluster| count_copies(cluster) == copy_count);
-    cluster.run_for(SECOND * 8 / 10);
+    cluster.run_for(delay);
     let mut peers = list_peers(replica);
     peers.sort_by_key(|peer| cluster.find_leader(group) == Some(*peer));
     let (lagging_machines, other_machines) =
@@ -96,60 +114,65 @@ fn lose_disk_at_switch(cluster: &mut Cluster, apply: &Command, group: GroupId, c
         cluster.simulation.block_links(&other_machines, &lagging_machines);
         cluster.run_for(SECOND / 100);
     }
-    assert!(
-        !directory.exists() || cluster.find_leader(group).is_none(),
-        "the move has not passed its last check of the group"
-    );
+    if directory.exists() && cluster.find_leader(group).is_some() {
+        return false;
+    }
     erase_disk(cluster, peers[1]);
     cluster.simulation.reset_connections(lagging_machines[0]);
     cluster.simulation.heal_network();
     cluster.wait_until("moving", |cluster| apply.has_exited(cluster));
     assert_eq!(list_replicas(cluster, SOURCE_HOST), []);
+    finish_run(owned_cluster, workload);
+    true
 }
 
 #[test]
 fn a_disk_that_is_lost_at_the_switch_of_a_peer_loses_no_entry() {
     for group in [GroupId::Chain(SOURCE), GroupId::Aggregator] {
-        let (mut cluster, workload) = start_cluster(1);
-        let copy_count = list_replicas(&cluster, SOURCE_HOST).len();
-        let apply = cluster.start_apply(Some(SOURCE_HOST));
-        lose_disk_at_switch(&mut cluster, &apply, group, copy_count);
-        finish_run(cluster, workload);
+        lose_disk_at_switch(group, || {
+            let (mut cluster, workload) = start_cluster(1);
+            let copy_count = list_replicas(&cluster, SOURCE_HOST).len();
+            let apply = cluster.start_apply(Some(SOURCE_HOST));
+            (cluster, workload, apply, copy_count)
+        });
     }
 }
 
 #[test]
 fn a_disk_that_is_lost_at_a_switch_with_an_object_store_loses_no_entry() {
-    let configuration = Configuration { has_controller: true, ..Configuration::new(1) };
-    let mut cluster = Cluster::start(configuration.with_object_store());
-    settle_until_cold(&mut cluster, Height(1));
-    let (workload, copy_count) =
-        (Workload::start(&cluster), list_replicas(&cluster, SOURCE_HOST).len());
-    let apply = cluster.start_apply(Some(SOURCE_HOST));
-    lose_disk_at_switch(&mut cluster, &apply, GroupId::Chain(SOURCE), copy_count);
-    finish_run(cluster, workload);
+    lose_disk_at_switch(GroupId::Chain(SOURCE), || {
+        let configuration = Configuration { has_controller: true, ..Configuration::new(1) };
+        let mut cluster = Cluster::start(configuration.with_object_store());
+        settle_until_cold(&mut cluster, Height(1));
+        let (workload, copy_count) =
+            (Workload::start(&cluster), list_replicas(&cluster, SOURCE_HOST).len());
+        let apply = cluster.start_apply(Some(SOURCE_HOST));
+        (cluster, workload, apply, copy_count)
+    });
 }
 
 #[test]
 fn a_disk_that_is_lost_at_a_switch_without_a_copy_loses_no_entry() {
-    let (mut cluster, workload) = start_cluster(1);
-    let (replica, _) = find_source_replicas(&cluster);
-    let copy_count = list_replicas(&cluster, SOURCE_HOST).len() - 1;
-    let apply = cluster.start_apply(Some(SOURCE_HOST));
-    isolate_node_until(&mut cluster, replica, |cluster| count_copies(cluster) > 0);
-    lose_disk_at_switch(&mut cluster, &apply, GroupId::Chain(SOURCE), copy_count);
-    finish_run(cluster, workload);
+    lose_disk_at_switch(GroupId::Chain(SOURCE), || {
+        let (mut cluster, workload) = start_cluster(1);
+        let (replica, _) = find_source_replicas(&cluster);
+        let copy_count = list_replicas(&cluster, SOURCE_HOST).len() - 1;
+        let apply = cluster.start_apply(Some(SOURCE_HOST));
+        isolate_node_until(&mut cluster, replica, |cluster| count_copies(cluster) > 0);
+        (cluster, workload, apply, copy_count)
+    });
 }
 
 /// A hosted member's replica cannot be stopped either.
 #[test]
 fn a_disk_that_is_lost_at_the_switch_of_a_process_that_cannot_be_stopped_loses_no_entry() {
-    let (mut cluster, workload) = start_cluster(1);
-    cluster.separate_supervisor_from_controller(Some(SOURCE_HOST));
-    let copy_count = list_replicas(&cluster, SOURCE_HOST).len();
-    let apply = cluster.start_host_removal(SOURCE_HOST);
-    lose_disk_at_switch(&mut cluster, &apply, GroupId::Chain(SOURCE), copy_count);
-    finish_run(cluster, workload);
+    lose_disk_at_switch(GroupId::Chain(SOURCE), || {
+        let (mut cluster, workload) = start_cluster(1);
+        cluster.separate_supervisor_from_controller(Some(SOURCE_HOST));
+        let copy_count = list_replicas(&cluster, SOURCE_HOST).len();
+        let apply = cluster.start_host_removal(SOURCE_HOST);
+        (cluster, workload, apply, copy_count)
+    });
 }
 
 #[test]
