@@ -132,10 +132,24 @@ enum Weakening {
     /// A disk counts towards a quorum as soon as it has passed the gate.
     QuorumBeforeCatchUp,
     NoIrrevocableMark,
+    /// An upgraded group stays in the history of all released data.
+    NoUpgradeHistory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Start {
+    /// The group runs in a history with an id.
+    Current,
+    /// All replicas start for the first time on data of release 0.2.0. Replica 2 lacks the last entry.
+    Released,
+    /// The group has committed an irrevocable entry since then. Some backups are of a history that a
+    /// recovery by release 0.2.0 has discarded, with the same log ids for other entries.
+    Upgraded,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Bounds {
+    start: Start,
     /// Entries besides the first, in all histories together. Each election appends one.
     max_entry_count: u8,
     /// Rounds that end in `Decision::Create`.
@@ -251,7 +265,8 @@ impl Group {
     }
 
     fn has_recovered(&self) -> bool {
-        self.backups.iter().any(|backup| backup.stored.history.get_id() != ORIGINAL_HISTORY_ID)
+        let mut histories = self.backups.iter().map(|backup| &backup.stored.history);
+        histories.any(|history| !history.is_legacy() && history.get_id() != ORIGINAL_HISTORY_ID)
     }
 
     fn inject_fault(&mut self, fault: Fault, backup_index: usize, bounds: &Bounds) -> Option<()> {
@@ -274,24 +289,30 @@ impl Group {
     }
 }
 
-impl Model for Bounds {
-    type State = Group;
-    type Action = Action;
+impl Disk {
+    fn build_backup(history: &History, entries: &[(u8, u8)]) -> Self {
+        let stored = StoredHistory { history: history.clone(), ..StoredHistory::default() };
+        Self { stored, term: 0, log: Log(entries.to_vec()) }
+    }
+}
 
-    /// Replica 0 or 2 leads, and has committed one entry.
-    fn init_states(&self) -> Vec<Group> {
-        let history = History::default().create_branch(ORIGINAL_HISTORY_ID, None);
-        let stored = StoredHistory { history, ..StoredHistory::default() };
-        let backup = Disk { stored: stored.clone(), term: 0, log: Log(vec![(1, 0)]) };
-        let stored = StoredHistory { has_caught_up: true, ..stored };
-        let disk = Disk { stored, term: 1, ..backup.clone() };
-        let build_group = |leader| Group {
+impl Group {
+    /// Starts each replica on the first of `backups`. With a `leader`, they have passed their gates.
+    fn start(mut backups: Vec<Disk>, leader: Option<u8>) -> Self {
+        let stored = StoredHistory { has_caught_up: true, ..backups[0].stored.clone() };
+        let term = backups[0].log.0.last().expect("the log has an entry").0;
+        let disk = Disk { stored, term, ..backups[0].clone() };
+        backups.insert(0, Disk::default());
+        Self {
             processes: [0, 1, 2].map(|index| {
                 let mut process = Process::start(index, disk.clone(), 0);
-                process.gate.complete_round(&process.reports);
-                Process { is_leader: index == leader, has_elections: true, ..process }
+                if leader.is_some() {
+                    process.gate.complete_round(&process.reports);
+                    (process.is_leader, process.has_elections) = (leader == Some(index), true);
+                }
+                process
             }),
-            backups: vec![Disk::default(), backup.clone()],
+            backups,
             entry_count: 0,
             fault_count: 0,
             creation_count: 0,
@@ -299,14 +320,55 @@ impl Model for Bounds {
             has_overwritten: false,
             has_resumed_original: false,
             has_ignored_later_entry: false,
-        };
+        }
+    }
+}
+
+impl Bounds {
+    /// Replica 0 or 2 leads, unless the group is only starting.
+    fn build_initial_group(&self, leader: u8) -> Group {
+        const FIRST: (u8, u8) = (1, 0);
+        let mut legacy = History::default();
+        match self.start {
+            Start::Current => {
+                let history = legacy.create_branch(ORIGINAL_HISTORY_ID, None);
+                Group::start(vec![Disk::build_backup(&history, &[FIRST])], Some(leader))
+            }
+            Start::Released => {
+                let logs = [&[FIRST, (1, 100)][..], &[FIRST]];
+                let mut group =
+                    Group::start(logs.map(|log| Disk::build_backup(&legacy, log)).into(), None);
+                group.processes[2].log.0.pop();
+                group
+            }
+            Start::Upgraded => {
+                let mut history =
+                    legacy.create_branch(ORIGINAL_HISTORY_ID, Log(vec![FIRST]).get_last_id());
+                history.mark_irrevocable(LogId { term: 2, index: 1 }, 0);
+                if self.weakening == Some(Weakening::NoUpgradeHistory) {
+                    legacy = history.clone();
+                }
+                let logs = [&[FIRST][..], &[(1, 101)], &[(1, 101), (3, 102)]];
+                let mut backups = vec![Disk::build_backup(&history, &[FIRST, (2, 100)])];
+                backups.extend(logs.map(|log| Disk::build_backup(&legacy, log)));
+                Group::start(backups, Some(leader))
+            }
+        }
+    }
+}
+
+impl Model for Bounds {
+    type State = Group;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Group> {
         if self.is_irrevocable {
             // Without an entry that replica 2 lacks, the original disks would join its history.
-            let mut group = build_group(0);
+            let mut group = self.build_initial_group(0);
             group.processes[..2].iter_mut().for_each(|process| process.log.0.push((1, u8::MAX)));
             return vec![group];
         }
-        [0, 2].map(build_group).into()
+        [0, 2].map(|leader| self.build_initial_group(leader)).into()
     }
 
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
@@ -367,7 +429,8 @@ impl Model for Bounds {
         if self.is_irrevocable {
             let condition = |_: &Self, group: &Group| !group.has_ignored_later_entry;
             properties.push(Property::always(NEVER_RESUMED, condition));
-        } else if self.faults.iter().filter(|fault| matches!(fault, Fault::PutBack(_))).count() > 1
+        } else if self.start == Start::Current
+            && self.faults.iter().filter(|fault| matches!(fault, Fault::PutBack(_))).count() > 1
         {
             let condition = |_: &Self, group: &Group| group.has_resumed_original;
             properties.push(Property::sometimes(ORIGINAL_DISKS_RUN, condition));
@@ -396,6 +459,7 @@ fn assert_safe_only_without(bounds: Bounds, weakenings: &[Weakening]) {
 }
 
 const BOUNDS: Bounds = Bounds {
+    start: Start::Current,
     max_entry_count: 2,
     max_creation_count: 1,
     faults: &[],
@@ -430,4 +494,27 @@ fn a_discarded_history_stays_stopped_only_with_the_irrevocable_mark() {
     let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::PutBack(1), Fault::PutBack(0)];
     let bounds = Bounds { faults, has_paired_faults: true, is_irrevocable: true, ..BOUNDS };
     assert_safe_only_without(bounds, &[Weakening::NoIrrevocableMark]);
+}
+
+#[test]
+fn restores_and_returns_of_released_data_are_safe_only_with_histories() {
+    let bounds = Bounds { start: Start::Released, ..BOUNDS };
+    let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::PutBack(1), Fault::PutBack(0)];
+    assert_safe_only_without(Bounds { faults, ..bounds }, &[Weakening::NoHistories]);
+}
+
+#[test]
+fn released_data_of_a_discarded_history_is_safe_only_if_the_upgrade_created_a_history() {
+    let faults = &[Fault::Restore(0), Fault::Restore(1)];
+    let bounds = Bounds { start: Start::Upgraded, faults, ..BOUNDS };
+    assert_safe_only_without(bounds, &[Weakening::NoUpgradeHistory]);
+}
+
+#[test]
+#[ignore = "needs minutes, and gigabytes of memory"]
+fn a_recovery_during_an_upgrade_is_safe() {
+    let bounds = Bounds { start: Start::Released, ..BOUNDS };
+    let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::Restore(0)];
+    assert_safe_only_without(Bounds { faults, ..bounds }, &[Weakening::NoHistories]);
+    assert_safe_only_without(Bounds { faults: &faults[..2], max_creation_count: 2, ..bounds }, &[]);
 }

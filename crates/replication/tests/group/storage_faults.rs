@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use buttonwood_replication::{Replica, ReplicationSettings, StoragePart};
+use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 
 use crate::cluster::{Cluster, build_small_settings};
@@ -127,5 +128,33 @@ fn a_leader_keeps_a_bounded_log_after_the_snapshot_that_it_is_sending() {
     cluster.commit_commands(0, 100);
     assert!(cluster.get_status(0).purged_index > snapshot_index);
     drop(state);
+    cluster.assert_converged(&[0, 1, 2]);
+}
+
+#[test]
+fn a_leader_that_cannot_send_a_snapshot_continues_when_a_followers_disk_is_put_back() {
+    let mut cluster = start_purged_cluster();
+    let machines = cluster.machines.clone();
+    cluster.simulation.fail_machine(machines[2], Failure::ProcessCrash);
+    cluster.commit_commands(0, 200);
+    cluster.run_for_ms(30_000);
+    let original = cluster.simulation.get_disk(machines[1]).copy();
+    let tables = Path::new("data/state/generation-0/tables");
+    cluster.simulation.get_disk(machines[0]).open(tables).unwrap().set_length(30).unwrap();
+    // Replica 2 lacks these blocks, and they are too many for the parity.
+    let archive = original.read_file(Path::new("data/state/generation-0/archive-00000000"));
+    let length = archive.unwrap().unwrap().len() as u64;
+    corrupt_archive(&cluster, 0, &Vec::from_iter((length / 2..length * 3 / 4).step_by(1000)));
+    cluster.simulation.replace_disk(machines[1], &SimulatedDisk::default());
+    cluster.simulation.restart_process(machines[1]);
+    cluster.simulation.restart_process(machines[2]);
+    cluster.run_for_ms(60_000);
+    let statuses = [0, 1, 2].map(|index| cluster.get_status(index));
+    let end_index = statuses[1].last_log_index.max(statuses[2].last_log_index);
+    assert!(end_index < statuses[0].purged_index, "{statuses:?}");
+
+    cluster.simulation.replace_disk(machines[1], &original);
+    cluster.simulation.restart_process(machines[1]);
+    cluster.wait_until(|cluster| cluster.read_history(2).len() == 260);
     cluster.assert_converged(&[0, 1, 2]);
 }

@@ -54,7 +54,7 @@ fn list_local_actions(group: &Group, process: usize, bounds: &Bounds, actions: &
 }
 
 fn list_sends(group: &Group, sender: usize, bounds: &Bounds, actions: &mut Vec<Action>) {
-    let Process { index, term, log, role, incarnations, .. } = group.processes[sender];
+    let Process { index, term, log, role, incarnations, credentials, .. } = group.processes[sender];
     let peers = group.processes.iter().enumerate().filter(|(_, peer)| peer.index != index);
     for (receiver, peer) in peers {
         let mut push_sends = |body| {
@@ -73,7 +73,7 @@ fn list_sends(group: &Group, sender: usize, bounds: &Bounds, actions: &mut Vec<A
             }),
         }
         if !peer.may_campaign {
-            push_sends(Body::Report { nonce: CURRENT_NONCE, term, log, incarnations });
+            push_sends(Body::Report { nonce: CURRENT_NONCE, term, log, incarnations, credentials });
         }
     }
 }

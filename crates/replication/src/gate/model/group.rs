@@ -9,7 +9,7 @@ use crate::types::list_peers;
 pub enum Body {
     Vote { term: u8, log: Log },
     Append { term: u8, prefix: Log },
-    Report { nonce: u64, term: u8, log: Log, incarnations: [u8; 3] },
+    Report { nonce: u64, term: u8, log: Log, incarnations: [u8; 3], credentials: [u8; 3] },
 }
 
 /// `sender` and `receiver` are indexes in `Group::processes`.
@@ -192,7 +192,8 @@ impl Group {
                 self.overwritten_log = Log::default();
                 let restored = &mut self.processes[process];
                 if !keeps_fences {
-                    let empty = Process::new(restored.index, restored.get_incarnation());
+                    let mut empty = Process::new(restored.index, restored.get_incarnation());
+                    empty.credentials[usize::from(empty.index)] = restored.get_credential();
                     *restored = Process { watermark: restored.watermark, ..empty };
                 }
                 (restored.term, restored.voted_for) = (term, None);
@@ -200,11 +201,15 @@ impl Group {
             }
             Action::Replace { index, log } => {
                 self.disk_fault_count += 1;
-                let incarnation = match bounds.weakening {
-                    Some(Weakening::EqualIncarnations) => 1,
-                    _ => self.get_latest_incarnation(index) + 1,
+                let incarnation = match bounds.reuses_incarnation {
+                    true => 1,
+                    false => self.get_latest_incarnation(index) + 1,
                 };
-                self.processes.push(Process::new(index, incarnation));
+                let mut replacement = Process::new(index, incarnation);
+                if bounds.weakening != Some(Weakening::NoCredentials) {
+                    replacement.credentials[usize::from(index)] = self.processes.len() as u8;
+                }
+                self.processes.push(replacement);
                 self.restart_process(self.processes.len() - 1, log, bounds);
             }
         }
@@ -261,8 +266,10 @@ impl Group {
     /// Mirrors `Peers::check_incarnation` and `Peers::accept_reply`.
     fn is_fenced(&self, process: usize, peer: usize, bounds: &Bounds) -> bool {
         let (process, peer) = (&self.processes[process], &self.processes[peer]);
+        let (index, incarnation) = (usize::from(process.index), process.get_incarnation());
         bounds.weakening != Some(Weakening::NoFence)
-            && process.get_incarnation() < peer.incarnations[usize::from(process.index)]
+            && (incarnation < peer.incarnations[index]
+                || peer.has_other_credential(index, incarnation, process.get_credential()))
     }
 
     fn send_message(
@@ -271,15 +278,18 @@ impl Group {
         delivery: Delivery,
         bounds: &Bounds,
     ) -> Option<()> {
-        if let Body::Report { incarnations, .. } = &mut message.body {
+        if let Body::Report { incarnations, credentials, .. } = &mut message.body {
             // Mirrors `handle_probe`.
             if self.is_fenced(message.receiver, message.sender, bounds) {
                 return None;
             }
             let prober = &self.processes[message.receiver];
             let (index, incarnation) = (usize::from(prober.index), prober.get_incarnation());
-            incarnations[index] = incarnations[index].max(incarnation);
-            self.processes[message.sender].incarnations = *incarnations;
+            if incarnations[index] < incarnation {
+                (incarnations[index], credentials[index]) = (incarnation, prober.get_credential());
+            }
+            let sender = &mut self.processes[message.sender];
+            (sender.incarnations, sender.credentials) = (*incarnations, *credentials);
         }
         if delivery == Delivery::Delayed {
             self.delayed.push(message);
@@ -330,11 +340,22 @@ impl Group {
                     }
                 }
             }
-            Body::Report { nonce, term, log, incarnations } => {
+            Body::Report { nonce, term, log, incarnations, credentials } => {
+                let has_conflict = (0..3).any(|index| {
+                    process.has_other_credential(index, incarnations[index], credentials[index])
+                });
+                (!has_conflict).then_some(())?;
                 let (term, last_log_id) = (term.into(), log.get_last_id());
                 let report =
                     Report { term, last_log_id, incarnations: incarnations.map(u64::from) };
-                if receive_report(process, sender_index, nonce, report, bounds.weakening) {
+                if receive_report(
+                    process,
+                    sender_index,
+                    nonce,
+                    report,
+                    credentials,
+                    bounds.weakening,
+                ) {
                     self.expire_nonce(receiver);
                 }
             }
@@ -350,6 +371,7 @@ fn receive_report(
     peer: u8,
     mut nonce: u64,
     mut report: Report,
+    credentials: [u8; 3],
     weakening: Option<Weakening>,
 ) -> bool {
     let had_passed_gate = process.has_passed_gate();
@@ -367,8 +389,10 @@ fn receive_report(
     }
     if nonce == CURRENT_NONCE {
         for index in list_peers(process.index).map(usize::from) {
-            let known = &mut process.incarnations[index];
-            *known = (report.incarnations[index] as u8).max(*known);
+            if process.incarnations[index] < report.incarnations[index] as u8 {
+                process.incarnations[index] = report.incarnations[index] as u8;
+                process.credentials[index] = credentials[index];
+            }
         }
     }
     process.gate.receive_report(peer, nonce, report);

@@ -37,8 +37,8 @@ enum Weakening {
     NoNonce,
     NoFence,
     NoReportedIncarnations,
-    /// Two controllers each issue a record with the next incarnation.
-    EqualIncarnations,
+    /// The rule of release 0.2.0: replicas compare incarnations, but not credentials.
+    NoCredentials,
     /// A second replica is rebuilt before the first has caught up.
     ConcurrentRebuilds,
     NoWatermarkTerm,
@@ -62,6 +62,8 @@ struct Bounds {
     disk_faults: &'static [DiskFault],
     /// Whether a supervisor keeps each process's watermark through crashes and rollbacks.
     is_supervised: bool,
+    /// Whether all replacements get one incarnation, as from two copies of the deployment.
+    reuses_incarnation: bool,
     weakening: Option<Weakening>,
 }
 
@@ -72,6 +74,7 @@ const ROLLBACK: Bounds = Bounds {
     max_restart_count: 0,
     disk_faults: &[DiskFault::Rollback { process: 0 }],
     is_supervised: false,
+    reuses_incarnation: false,
     weakening: None,
 };
 const TWO_ROLLBACKS: Bounds = Bounds {
@@ -234,10 +237,19 @@ fn a_replaced_replica_that_restarts_late_is_safe_only_with_the_fence() {
 }
 
 #[test]
-fn two_standbys_of_one_replica_are_safe_only_with_different_incarnations() {
+fn two_standbys_of_one_replica_are_safe_only_with_different_incarnations_or_credentials() {
     let bounds = Bounds { max_term: 1, ..TWO_STANDBYS };
     assert_safe(bounds, 1);
-    assert_unsafe(bounds, Weakening::EqualIncarnations);
+    let bounds = Bounds { reuses_incarnation: true, ..bounds };
+    assert_safe(bounds, 1);
+    assert_unsafe(bounds, Weakening::NoCredentials);
+}
+
+#[test]
+fn a_reused_incarnation_is_safe_when_a_peer_forgets_its_credential() {
+    const REPLACE: DiskFault = DiskFault::Replacement { index: 0 };
+    let disk_faults = &[REPLACE, REPLACE, DiskFault::Rollback { process: 1 }];
+    assert_safe(Bounds { max_term: 1, disk_faults, reuses_incarnation: true, ..ROLLBACK }, 1);
 }
 
 #[test]

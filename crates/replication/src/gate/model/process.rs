@@ -61,6 +61,8 @@ pub struct Process {
     pub synced_length: u8,
     /// The highest known incarnation of each replica. At `index` it is the process's own.
     pub incarnations: PerReplica<u8>,
+    /// The credential of each of `incarnations`.
+    pub credentials: PerReplica<u8>,
     pub role: Role,
     pub gate: Gate,
     pub may_campaign: bool,
@@ -82,6 +84,7 @@ impl Process {
             log: Log::default(),
             synced_length: 0,
             incarnations,
+            credentials: PerReplica::default(),
             role: Role::Follower,
             gate: Gate::new(index, CURRENT_NONCE),
             may_campaign: false,
@@ -92,6 +95,15 @@ impl Process {
 
     pub fn get_incarnation(&self) -> u8 {
         self.incarnations[usize::from(self.index)]
+    }
+
+    pub fn get_credential(&self) -> u8 {
+        self.credentials[usize::from(self.index)]
+    }
+
+    /// Mirrors `Peers::check_credential`.
+    pub fn has_other_credential(&self, index: usize, incarnation: u8, credential: u8) -> bool {
+        self.incarnations[index] == incarnation && self.credentials[index] != credential
     }
 
     pub fn has_passed_gate(&self) -> bool {
