@@ -77,6 +77,18 @@ class Devnet:
     def start_nodes(self):
         self.status = self.run_checked("devnet", "up", "--chains", self.chain_count)
 
+    def restart_nodes(self, loses_disks: bool) -> None:
+        """With `loses_disks`, recovers the network from the directory `backup`."""
+        self.run_checked("devnet", "down")
+        if loses_disks:
+            for data_directory in self.directory.glob(".devnet/nodes/*/data"):
+                shutil.rmtree(data_directory)
+            next_key = self.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
+            self.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
+        self.start_nodes()
+        if loses_disks:
+            self.run_checked("operator", "accept-loss", "--public-key", next_key)
+
     def start_command(self, *arguments):
         environment = {name: value for name, value in os.environ.items() if not name.startswith("BUTTONWOOD_")}
         process = subprocess.Popen(

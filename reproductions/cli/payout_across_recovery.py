@@ -8,7 +8,6 @@ same command. That pays the first batch whole, including the second part that ha
 The control restarts the network without a recovery.
 """
 
-import shutil
 import sys
 import time
 
@@ -28,15 +27,7 @@ def run_test(is_control):
         payout = ["transfer", "--key", ALICE_KEY, "--chain", 0, "--file", "rows.csv", "--name", "january"]
         first_run = devnet.start_command(*payout, "--no-wait")
         wait_until(lambda: devnet.get_balance(1, recipient, "DEV0") > 0, "the first rows")
-        devnet.run_checked("devnet", "down")
-        if not is_control:
-            for data_directory in devnet.directory.glob(".devnet/nodes/*/data"):
-                shutil.rmtree(data_directory)
-            next_key = devnet.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
-            devnet.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
-        devnet.start_nodes()
-        if not is_control:
-            devnet.run_checked("operator", "accept-loss", "--public-key", next_key)
+        devnet.restart_nodes(loses_disks=not is_control)
         result = collect_result(first_run)
         if result.exit_code != 0:
             raise HarnessError(f"the first run did not continue: {result.report}")

@@ -7,7 +7,6 @@ The control restarts the network without a recovery.
 """
 
 import os
-import shutil
 import signal
 import time
 from pathlib import Path
@@ -33,15 +32,7 @@ def run_test(is_control):
         route = ["--chain", 0, "--destination", 1, "--token", "DEV0"]
         transfer = devnet.start_command("transfer", "--key", ALICE_KEY, *route, "--to", recipient, "--amount", 5000)
         time.sleep(1)
-        devnet.run_checked("devnet", "down")
-        if not is_control:
-            for data_directory in devnet.directory.glob(".devnet/nodes/*/data"):
-                shutil.rmtree(data_directory)
-            next_key = devnet.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
-            devnet.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
-        devnet.start_nodes()
-        if not is_control:
-            devnet.run_checked("operator", "accept-loss", "--public-key", next_key)
+        devnet.restart_nodes(loses_disks=not is_control)
         devnet.run_checked(
             "transfer", "--key", ".devnet/wallets/bob.key", *route, "--to", other_recipient, "--amount", 1
         )

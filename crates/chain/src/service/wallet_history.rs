@@ -218,13 +218,26 @@ impl Call<'_> {
                         .map_err(report_read_failure)?;
                 let next =
                     (examined_count < positions.len()).then(|| positions[examined_count - 1]);
-                let claimed_height = (items.len() < examined_count).then_some(height);
-                Ok((CursorPage { items, next }, claimed_height))
+                let mut claimed = positions;
+                claimed.truncate(examined_count);
+                claimed.retain(|position| items.binary_search(position).is_err());
+                Ok((CursorPage { items, next }, claimed, height))
             },
         );
-        let (page, claimed_height) = filtered.await?;
+        let (page, claimed, latest_height) = filtered.await?;
         // To leave a position out is to acknowledge its claim.
-        self.epochs.wait_until_readable(claimed_height.unwrap_or_default()).await?;
+        if claimed.is_empty() || self.epochs.wait_until_readable(latest_height).await.is_ok() {
+            return Ok(page);
+        }
+        // A stopped chain's latest epoch has no certificate, but those of the claims may have.
+        for chunk in claimed.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
+            let locations = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
+                tables::find_claims(&state.view, source, &chunk)
+            });
+            let heights =
+                locations.await?.into_iter().map(|it| it.map_or(latest_height, |it| it.height));
+            self.epochs.wait_until_readable(heights.max().unwrap_or_default()).await?;
+        }
         Ok(page)
     }
 

@@ -37,6 +37,23 @@ async fn reads_of_a_paused_chain_name_the_pause_instead_of_timing_out() {
 }
 
 #[tokio::test]
+async fn a_closed_chain_lists_the_unclaimed_transfers_of_a_wallet_that_has_a_claimed_one() {
+    let network = Network::start().await;
+    let Network { client, alice, bob, .. } = &network;
+    let outputs = vec![network.build_output(3, ClaimMode::Manual); 2];
+    let receipt = withdraw_unchecked(client, alice, ChainId(0), outputs).await;
+    client.claim_output(&receipt, 0).await.unwrap();
+    network.run("operator --deployment . close-chain 1").expect_json();
+    wait_until("the chain's next epoch is refused", || {
+        let balance = format!("balance --chain 1 {} --timeout-seconds 1", bob.get_address());
+        network.run(&balance).stdout.contains("CHAIN_STOPPED")
+    });
+    let report = network.run(&format!("unclaimed --chain 1 {}", bob.get_address())).expect_json();
+    let [transfer] = &report["transfers"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!(transfer["position"], receipt.get_exits()[1].position.to_string());
+}
+
+#[tokio::test]
 async fn public_errors_do_not_reveal_the_addresses_of_nodes() {
     let network = Network::start().await;
     let replicas = Vec::from_iter(list_replicas(GroupId::Chain(CHAIN)));
