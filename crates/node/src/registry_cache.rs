@@ -6,8 +6,8 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::GetRegistry;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    ChainId, ChainRecord, NodeId, Registry, RegistryChange, RegistryEntry, RegistryError,
-    RegistryVersion,
+    ChainId, ChainRecord, KeyHolder, NodeId, Registry, RegistryChange, RegistryEntry,
+    RegistryError, RegistryVersion,
 };
 use buttonwood_runtime::SharedFetch;
 use buttonwood_transport::Endpoint;
@@ -39,6 +39,7 @@ fn set_operator_keys(endpoint: &Endpoint, registry: &Registry) {
     let updates = registry.get_entries_after(RegistryVersion(0)).iter().map(|entry| &entry.update);
     let rotations =
         updates.filter(|it| matches!(it.change, RegistryChange::RotateOperatorKey { .. }));
+    endpoint.set_aggregator_keys(registry.list_keys(KeyHolder::Aggregator).into());
     endpoint.set_key_rotations(rotations.cloned().collect());
 }
 

@@ -108,9 +108,10 @@ impl RaftLogStorage<Types> for LogStorage {
             if !self.0.history.is_irrevocable()
                 && matches!(payload, Payload::Command(command) if self.1.is_irrevocable(command))
             {
-                self.0.history.mark_irrevocable(*id, self.0.endpoint.get_host().get_unix_time_ms());
+                self.0.history.mark_irrevocable(*id);
             }
         }
+        self.0.history.record_aggregator_keys(&self.0.endpoint.get_aggregator_keys());
         self.0.log.append_entries(entries, || completion.report_success());
         Ok(())
     }

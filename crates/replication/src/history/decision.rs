@@ -127,6 +127,18 @@ impl HistoryReport {
             .any(|other| other.has_discarded(self.get_history()) && !self.is_contained_in(other))
     }
 
+    /// Returns whether the end of this log is discarded, or may be: beside a sibling history that has
+    /// no order with its own, only the operator knows which is current.
+    fn may_be_discarded(&self, reports: &PerReplica<Self>) -> bool {
+        let is_unordered_sibling = |other: &Self| {
+            other.get_history().is_irrevocable_sibling(self.get_history())
+                && !self.is_contained_in(other.get_history())
+                && !other.is_contained_in(self.get_history())
+                && !other.is_discarded(reports)
+        };
+        self.is_discarded(reports) || reports.iter().any(is_unordered_sibling)
+    }
+
     /// Returns whether this disk has survived a loss, and has been joined by another original disk with
     /// entries that its new history lacks, while that history is still revocable.
     fn has_returned_peer(&self, reports: &PerReplica<Self>) -> bool {
@@ -184,7 +196,7 @@ pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> 
     }
     let has_quorum = |history: &&History| {
         let members = reports.iter().filter(|report| report.is_quorum_member(history));
-        members.filter(|report| !report.is_discarded(reports)).count() > reports.len() / 2
+        members.filter(|report| !report.may_be_discarded(reports)).count() > reports.len() / 2
     };
     // Two disks from before a branch give way to a third that has continued their logs.
     let is_current = |history: &&History| !can_merge || latest.is_contained_in(history);
@@ -250,7 +262,7 @@ mod tests {
             assert!(legacy.is_superseded(&reports));
         }
         let mut current = idle;
-        current.state.stored.history.mark_irrevocable(LogId { term: 4, index: 22 }, 0);
+        current.state.stored.history.mark_irrevocable(LogId { term: 4, index: 22 });
         for legacy in [build_legacy_report(2, 15), build_legacy_report(9, 30)] {
             let reports = [&legacy, &current, &current].map(Clone::clone);
             assert_eq!(decide_history(0, &reports), Decision::Stop { has_peer_quorum: true });

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use buttonwood_protocol::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -75,10 +76,18 @@ impl HistoryFence {
     }
 
     /// Called before the entry `id` is appended, so that the log stores the mark first.
-    pub fn mark_irrevocable(&self, id: LogId, time_ms: u64) {
+    pub fn mark_irrevocable(&self, id: LogId) {
         let mut state = self.state.lock();
-        state.stored.history.mark_irrevocable(id, time_ms);
+        state.stored.history.mark_irrevocable(id);
         self.log.set_history(&state.stored);
+    }
+
+    /// Called before entries are appended, with the `keys` of this node's registry.
+    pub fn record_aggregator_keys(&self, keys: &[PublicKey]) {
+        let mut state = self.state.lock();
+        if state.stored.history.record_aggregator_keys(keys) {
+            self.log.set_history(&state.stored);
+        }
     }
 
     /// Has no effect, and returns false, if the history has changed since the state had `version`.

@@ -1,11 +1,14 @@
 //! [`History`]: which run of a group each log id belongs to. No IO.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::PublicKey;
 
 use crate::types::LogId;
 
 /// Bounds a probe and a log record. A log that ends in a dropped branch fits no later history.
 const MAX_BRANCH_COUNT: usize = 32;
+/// Siblings that are further apart have no order.
+const MAX_KEY_COUNT: usize = 16;
 
 /// Owns the log ids above `base_log_id`, up to the base of the next branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -22,8 +25,9 @@ pub(crate) struct History {
     current: Branch,
     /// The first irrevocable entry of the last branch that has one.
     irrevocable_log_id: Option<LogId>,
-    /// The wall clock when a replica appended that entry. It orders sibling histories.
-    irrevocable_at_ms: u64,
+    /// Fingerprints of the aggregator's keys as of the last entry since then, oldest first. Each
+    /// recovery adds a key, so they order sibling histories without a clock.
+    aggregator_keys: Vec<u64>,
 }
 
 impl History {
@@ -52,7 +56,8 @@ impl History {
         let mut ancestors = Vec::from_iter(self.iterate_branches(base_log_id));
         ancestors.drain(..ancestors.len().saturating_sub(MAX_BRANCH_COUNT - 1));
         let irrevocable_log_id = self.irrevocable_log_id.min(base_log_id);
-        Self { ancestors, current: Branch { id, base_log_id }, irrevocable_log_id, ..*self }
+        let (current, aggregator_keys) = (Branch { id, base_log_id }, self.aggregator_keys.clone());
+        Self { ancestors, current, irrevocable_log_id, aggregator_keys }
     }
 
     /// Returns whether the current branch has an irrevocable entry.
@@ -61,24 +66,49 @@ impl History {
     }
 
     /// Records that the entry `id` must not be undone by a return to an earlier history.
-    pub fn mark_irrevocable(&mut self, id: LogId, time_ms: u64) {
+    pub fn mark_irrevocable(&mut self, id: LogId) {
         if !self.is_irrevocable() && self.current.base_log_id < Some(id) {
-            (self.irrevocable_log_id, self.irrevocable_at_ms) = (Some(id), time_ms);
+            (self.irrevocable_log_id, self.aggregator_keys) = (Some(id), Vec::new());
         }
+    }
+
+    /// Records that an irrevocable history has run under the last of `keys`, and returns whether that is new.
+    pub fn record_aggregator_keys(&mut self, keys: &[PublicKey]) -> bool {
+        let compute_fingerprint =
+            |key: &PublicKey| u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes"));
+        let is_new = self.is_irrevocable()
+            && keys
+                .last()
+                .is_some_and(|it| !self.aggregator_keys.contains(&compute_fingerprint(it)));
+        if is_new {
+            let keys = &keys[keys.len().saturating_sub(MAX_KEY_COUNT)..];
+            self.aggregator_keys = keys.iter().map(compute_fingerprint).collect();
+        }
+        is_new
     }
 
     /// Returns the part that changes only with the id.
     pub fn without_irrevocable_entry(self) -> Self {
-        Self { irrevocable_log_id: None, irrevocable_at_ms: 0, ..self }
+        Self { irrevocable_log_id: None, aggregator_keys: Vec::new(), ..self }
     }
 
-    /// Returns whether this history has an irrevocable entry since it branched from `other`, or from an
-    /// ancestor of an `other` that became irrevocable earlier.
+    /// Returns whether this history has an irrevocable entry since it branched from `other`, or is a
+    /// sibling that has run since the last aggregator key of `other` was retired.
     pub fn has_discarded(&self, other: &Self) -> bool {
-        let is_earlier_sibling = other.is_irrevocable()
-            && other.irrevocable_at_ms < self.irrevocable_at_ms
-            && other.ancestors.iter().any(|branch| self.ancestors.contains(branch));
-        (self.ancestors.contains(&other.current) || is_earlier_sibling)
+        let has_retired_key = self.aggregator_keys.split_last().is_some_and(|(_, retired)| {
+            other.aggregator_keys.last().is_some_and(|key| retired.contains(key))
+        });
+        self.ancestors.contains(&other.current)
+            && !self.agrees_until(other, self.irrevocable_log_id)
+            || self.is_irrevocable_sibling(other) && has_retired_key
+    }
+
+    /// Returns whether both histories have an irrevocable entry since they left a common ancestor. One of
+    /// them is then discarded.
+    pub fn is_irrevocable_sibling(&self, other: &Self) -> bool {
+        other.is_irrevocable()
+            && !other.ancestors.contains(&self.current)
+            && other.ancestors.iter().any(|branch| self.ancestors.contains(branch))
             && !self.agrees_until(other, self.irrevocable_log_id)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId, SecretKey};
+use buttonwood_protocol::{GroupId, NodeId, PublicKey, SecretKey};
 use buttonwood_replication::{
     AdminError, BackupChunk, BackupStream, NotLeader, Replica, ReplicaStatus, ReplicationSettings,
     Role, get_replica_status, import_backup, initialize_group,
@@ -38,6 +38,8 @@ pub struct Cluster {
     pub initialization_check: Arc<Mutex<Result<(), String>>>,
     /// By replica index, the store that its next start gets.
     pub object_stores: Arc<Mutex<[Option<SimulatedObjectStore>; 3]>>,
+    /// What each replica's registry lists from its next start on.
+    pub aggregator_keys: Arc<Mutex<Vec<PublicKey>>>,
     replicas: Vec<Slot<Replica<History>>>,
     operator: Slot<Endpoint>,
     network: TestNetwork,
@@ -73,6 +75,7 @@ impl Cluster {
             acknowledged: Arc::default(),
             initialization_check: Arc::new(Mutex::new(Ok(()))),
             object_stores: Arc::default(),
+            aggregator_keys: Arc::default(),
             replicas: Vec::new(),
             operator: Slot::default(),
             network: network.clone(),
@@ -116,15 +119,18 @@ impl Cluster {
         let check = self.initialization_check.clone();
         let inputs = (self.network.clone(), self.settings.clone(), slot, check);
         let object_stores = self.object_stores.clone();
+        let aggregator_keys = self.aggregator_keys.clone();
         self.machines.push(self.simulation.add_machine(node.to_string(), move |host| {
             let store = object_stores.lock().unwrap()[index].clone();
             let host = host.with_object_store(store.map(|store| Arc::new(store) as _));
             let (network, settings, slot, check) = inputs.clone();
             *slot.lock().unwrap() = None;
+            let aggregator_keys = aggregator_keys.lock().unwrap().clone();
             async move {
                 let identity = DirectoryIdentity { network: network.network, node };
                 let directory = DataDirectory::open(&host, "data", identity).unwrap();
                 let endpoint = network.build_endpoint(host, node);
+                endpoint.set_aggregator_keys(aggregator_keys.into());
                 endpoint.listen(&network.records[&node].record.address).await.unwrap();
                 let replica =
                     Replica::start(&endpoint, directory, settings, load_history).await.unwrap();

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use buttonwood_protocol::SecretKey;
 use buttonwood_replication::{ReplicationSettings, Role};
 use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
@@ -45,6 +46,9 @@ impl Cluster {
 
     /// Restores every replica, accepts the loss of all later commands, and commits others.
     fn recover_group(&mut self, backups: &[SimulatedDisk; 3]) {
+        let seed = self.simulation.get_elapsed().as_nanos().to_le_bytes().repeat(2);
+        let key = SecretKey::from_seed(seed.try_into().unwrap()).get_public_key();
+        self.aggregator_keys.lock().unwrap().push(key);
         (0..3).for_each(|index| self.install_disk(index, &backups[index]));
         self.acknowledged.lock().unwrap().split_off(&3);
         let leader = self.wait_for_leader(&[0, 1, 2]);
@@ -175,6 +179,55 @@ fn two_original_disks_stop_beside_an_irrevocable_command_of_a_later_history() {
 #[test]
 fn two_disks_from_between_two_recoveries_with_one_backup_stop() {
     assert_discarded_disks_stop(true);
+}
+
+impl Cluster {
+    /// Recovers twice from `backups`, and returns the disks from in between. `prepare` precedes the second.
+    fn recover_twice(
+        &mut self,
+        backups: &[SimulatedDisk; 3],
+        prepare: impl Fn(&mut Self),
+    ) -> [SimulatedDisk; 3] {
+        self.recover_group(backups);
+        self.accept_loss();
+        let siblings = self.copy_disks();
+        prepare(self);
+        self.recover_group(backups);
+        self.accept_loss();
+        self.run_for_ms(1000);
+        siblings
+    }
+}
+
+#[test]
+fn clocks_that_step_back_do_not_reverse_the_order_of_two_recoveries() {
+    run_variants(|mut cluster, backups| {
+        let siblings = cluster.recover_twice(&backups, |cluster| {
+            for machine in cluster.machines.clone() {
+                cluster.simulation.set_clock_offset_ms(machine, -3_600_000);
+            }
+        });
+        cluster.install_disk(0, &siblings[0]);
+        (1..3).for_each(|index| cluster.simulation.restart_process(cluster.machines[index]));
+        cluster.assert_converged(&[1, 2]);
+        let role = cluster.get_status(0).role.to_string();
+        assert!(role.contains("has discarded the data of replicas [0]"), "{role}");
+    });
+}
+
+#[test]
+fn two_recoveries_whose_keys_have_no_order_stop_the_group_and_name_no_replica() {
+    run_variants(|mut cluster, backups| {
+        let forget_keys = |cluster: &mut Cluster| cluster.aggregator_keys.lock().unwrap().clear();
+        let siblings = cluster.recover_twice(&backups, forget_keys);
+        (0..2).for_each(|index| cluster.install_disk(index, &siblings[index]));
+        cluster.simulation.restart_process(cluster.machines[2]);
+        cluster.run_for_ms(10_000);
+        for index in 0..2 {
+            let role = cluster.get_status(index).role.to_string();
+            assert!(role.contains("are of the histories"), "{role}");
+        }
+    });
 }
 
 fn assert_discarded_disks_stop(has_earlier_recovery: bool) {

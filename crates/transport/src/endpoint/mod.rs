@@ -43,6 +43,7 @@ struct Shared {
     /// With its index among the operator's keys.
     operator_key: watch::Sender<(PublicKey, usize)>,
     key_rotations: Mutex<Arc<[RegistryUpdate]>>,
+    aggregator_keys: Mutex<Arc<[PublicKey]>>,
     services: Mutex<BTreeMap<u8, Registration>>,
     connections: Arc<ConnectionTable>,
     listeners: Mutex<JoinSet<()>>,
@@ -70,10 +71,20 @@ impl Endpoint {
             record,
             operator_key: watch::Sender::new((operator_key, 0)),
             key_rotations: Mutex::default(),
+            aggregator_keys: Mutex::default(),
             services: Mutex::default(),
             connections,
             listeners: Mutex::default(),
         }))
+    }
+
+    /// Takes every key that the aggregator has had in this node's registry, the current one last.
+    pub fn set_aggregator_keys(&self, keys: Arc<[PublicKey]>) {
+        *self.0.aggregator_keys.lock() = keys;
+    }
+
+    pub fn get_aggregator_keys(&self) -> Arc<[PublicKey]> {
+        self.0.aggregator_keys.lock().clone()
     }
 
     pub fn get_node_id(&self) -> NodeId {
