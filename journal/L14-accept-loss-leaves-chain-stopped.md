@@ -20,10 +20,20 @@ registry would drop the recovery's rotation. So a member returns without an `ope
 (`leads/forked_member_never_rewinds.py`). An epoch is now also lost if the key that the loss retired has signed its stored certificate. The last step of a rewind
 takes 64 epochs, so that no failover finds them without that certificate. Its test is `an_unreached_chain_discards_lost_epochs_that_all_have_the_version_of_the_loss`.
 
-A record of the key under which each sequencer started was rejected: it would also discard a header that the aggregator can still certify.
+**A second gap.** Lost epochs with such a version and no stored certificate were certified instead of discarded: with `--uncertified`, that script executed a withdrawal from after the cut.
+A claim under a lost checkpoint would get no attestation instead.
 
-**Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key. Lost epochs with such a version and
-no stored certificate are certified instead of discarded, once the registry has that version.
+A chain now records the version of the last loss that it has handled, before its first epoch after it. Each uncertified epoch of a chain without that record is lost. Release 0.2.0 wrote none,
+so a chain that has no record at all also needs that epoch's timestamp to precede the acceptance.
+
+Such a record was first rejected, because the aggregator could still certify a header that the chain discards. So `SubmitHeaders` now carries the version up to which the sequencer has
+checked for losses, and the aggregator refuses one that has missed the last. A sequencer whose registry lacks the loss's rotation does not start.
+
+That costs 4 bytes in each submission, one log entry for each loss, and one more call at a sequencer's start if the registry has changed since its last certificate. The tests are
+`an_unreached_chain_discards_an_uncertified_epoch_that_has_the_version_of_the_loss` and `a_sequencer_that_has_missed_a_loss_gets_no_header_of_its_version_certified`.
+
+**Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key.
+A chain's first loss misses such an epoch if the aggregator's clocks went back by more than the outage.
 
 **Test.** `an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again`.
 

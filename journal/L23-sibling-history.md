@@ -10,6 +10,6 @@
 
 **Rejected.** Ordering by registry version, which two recoveries from one copy of `deployment` share. Ordering unrelated histories too: a [reset](L18-init-from-early-copy.md) would discard the original disks.
 
-**Cost.** 8 bytes in each history. A clock that is wrong by more than the time between the recoveries reverses the order. No data is deleted then.
+**Cost.** 8 bytes in each history. A clock that is wrong by more than the time between the recoveries reverses the order. That was [L27](L27-clock-orders-sibling-histories.md), whose fix replaced the clock.
 
 **Test.** `two_disks_from_between_two_recoveries_with_one_backup_stop`.

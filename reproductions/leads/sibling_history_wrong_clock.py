@@ -90,8 +90,14 @@ def test_late_return(network, is_control):
                 network.get_host_path(name, "data").rename(network.directory / f"moved-{name}")
             network.restart_hosts()
             time.sleep(10)
-            log("after moving the named data away:", network.get_balance_or_error(CHAIN, 1, 5), network.describe_replicas(CHAIN))
-    return balances[-1] == expected, f"expected the other two replicas to serve the balance {expected}; got {balances[-1]}"
+            log(
+                "after moving the named data away:",
+                network.get_balance_or_error(CHAIN, 1, 5),
+                network.describe_replicas(CHAIN),
+            )
+    return balances[
+        -1
+    ] == expected, f"expected the other two replicas to serve the balance {expected}; got {balances[-1]}"
 
 
 run_test(test_late_return)

@@ -11,7 +11,7 @@ use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryUpdate, RegistryVe
 use crate::pipeline::Pipeline;
 use crate::signer::Signer;
 use crate::state::{AggregatorState, CertifiedHeader, ChainEntry, Proposal, StateView};
-use crate::submission::{Verdict, VerifiedSubmission};
+use crate::submission::{Submission, Verdict, VerifiedSubmission};
 
 /// This many of the latest checkpoints have just been written, so reading them waits for no disk.
 const RECENT_CHECKPOINT_COUNT: u64 = 256;
@@ -34,7 +34,9 @@ pub fn plan_proposal(
     mut submissions: Vec<&VerifiedSubmission>,
 ) -> Proposal {
     let version = state.get_registry().get_version();
-    submissions.retain(|verified| verified.registry_version == version);
+    submissions.retain(|verified| {
+        verified.registry_version == version && check_losses(state, &verified.submission).is_ok()
+    });
     // Concurrent calls of one chain may arrive in any order.
     submissions.sort_by_key(|verified| verified.submission.headers[0].signed.header.height);
     let mut proposal = Proposal::default();
@@ -75,6 +77,15 @@ fn is_new_evidence(state: &AggregatorState, entry: &ChainEntry, conflicting: &Ep
     entry.equivocation.is_none() && conflicting.registry_version >= key_version
 }
 
+/// Refuses a sequencer that has missed a loss. Its successor discards the same headers.
+fn check_losses(state: &AggregatorState, submission: &Submission) -> Result<(), AggregatorError> {
+    let min_version = state.get_min_registry_version();
+    match submission.checked_version.is_some_and(|version| version < min_version) {
+        true => Err(AggregatorError::LostHistory(min_version)),
+        false => Ok(()),
+    }
+}
+
 fn check_header(
     state: &AggregatorState,
     (previous, previous_hash): (&EpochHeader, &Hash),
@@ -99,7 +110,8 @@ pub fn decide_submission(
     verified: &VerifiedSubmission,
 ) -> Decision<Certifications> {
     let VerifiedSubmission { submission, verdicts, .. } = verified;
-    let entry = match view.state.get_chain(submission.chain) {
+    let entry = check_losses(view.state, submission).and(view.state.get_chain(submission.chain));
+    let entry = match entry {
         Ok(entry) => entry,
         Err(error) => return Decision::Reply(Err(error)),
     };

@@ -170,12 +170,15 @@ impl Aggregator {
                 let chain = caller.get_chain().ok_or_else(|| {
                     AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
                 });
-                let certifications = self.submit_headers(chain, call.headers).await?;
+                let certifications =
+                    self.submit_headers(chain, call.headers, Some(call.checked_version)).await?;
                 self.build_timed_reply(certifications).map(AggregatorReply::SubmitHeaders)
             }
             AggregatorRequest::ForwardHeaders(call) => {
                 let chain = self.authenticate_forwarded(caller, &call);
-                self.submit_headers(chain, call.headers).await.map(AggregatorReply::ForwardHeaders)
+                self.submit_headers(chain, call.headers, None)
+                    .await
+                    .map(AggregatorReply::ForwardHeaders)
             }
             AggregatorRequest::GetRecoveryStatus(_) => {
                 let read = |view: &StateView| Ok(view.state.build_recovery_status());
@@ -306,8 +309,9 @@ impl Aggregator {
         &self,
         chain: Result<ChainId, AggregatorError>,
         headers: Vec<AttestedHeader>,
+        checked_version: Option<RegistryVersion>,
     ) -> Result<Certifications, AggregatorError> {
-        let result = async { self.certify_headers(chain?, headers).await }.await;
+        let result = async { self.certify_headers(chain?, headers, checked_version).await }.await;
         result.inspect_err(|error| self.errors.add_count(error.get_reason(), 1))
     }
 
@@ -315,8 +319,9 @@ impl Aggregator {
         &self,
         chain: ChainId,
         headers: Vec<AttestedHeader>,
+        checked_version: Option<RegistryVersion>,
     ) -> Result<Certifications, AggregatorError> {
-        let mut submission = Submission::new(chain, headers)?;
+        let mut submission = Submission { checked_version, ..Submission::new(chain, headers)? };
         let (admitted_count, release_at) = self.header_limiter.lock().admit_headers(
             chain,
             submission.headers.len(),

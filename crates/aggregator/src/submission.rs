@@ -18,6 +18,8 @@ const MAX_SPARE_ATTESTATIONS: usize = 1;
 pub struct Submission {
     pub chain: ChainId,
     pub headers: Vec<AttestedHeader>,
+    /// As in `SubmitHeaders`. A chain that runs other software states none.
+    pub checked_version: Option<RegistryVersion>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +69,7 @@ impl Submission {
                 )));
             }
         }
-        Ok(Self { chain, headers })
+        Ok(Self { chain, headers, checked_version: None })
     }
 }
 

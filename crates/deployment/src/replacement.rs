@@ -157,7 +157,10 @@ impl Deployment {
                 record.incarnation > FIRST_INCARNATION && is_at_host(&record, &addresses.address)
             })
         };
+        // Release 0.2.0 wrote no such file.
+        let saved = fs::read_to_string(self.get_bundle_directory(new_host).join(REPLACEMENT_FILE));
         self.list_host_nodes(old_host).is_err()
+            && saved.ok().is_none_or(|text| text == format_addresses(addresses))
             && self.list_host_nodes(new_host).is_ok_and(|nodes| nodes.iter().all(is_moved))
     }
 

@@ -56,6 +56,9 @@ pub struct GetChainAndTime {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubmitHeaders {
     pub headers: Vec<AttestedHeader>,
+    /// The chain has discarded the epochs of each loss that was accepted up to this version. A header's own
+    /// version does not show that, because a recovery uses the versions of dropped entries again.
+    pub checked_version: RegistryVersion,
 }
 
 /// [`SubmitHeaders`] from a gateway, for the chain that has signed the public call.

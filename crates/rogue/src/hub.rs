@@ -10,7 +10,9 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
 use buttonwood_node::{AggregatorCallError, NodeContext};
-use buttonwood_protocol::{Attestation, ChainId, EpochHeader, NodeId, SecretKey, SignedHeader};
+use buttonwood_protocol::{
+    Attestation, ChainId, EpochHeader, NodeId, RegistryVersion, SecretKey, SignedHeader,
+};
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Directory, Endpoint, RpcClient};
 use bytes::Bytes;
@@ -120,7 +122,9 @@ impl Hub {
         &self,
         headers: Vec<AttestedHeader>,
     ) -> Result<Certifications, AggregatorError> {
-        self.call_aggregator(SubmitHeaders { headers }).await.map(|reply| reply.value)
+        self.call_aggregator(SubmitHeaders { headers, checked_version: RegistryVersion(0) })
+            .await
+            .map(|reply| reply.value)
     }
 
     pub async fn get_chain_view(&self, chain: ChainId) -> ChainView {

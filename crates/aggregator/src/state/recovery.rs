@@ -60,7 +60,7 @@ impl AggregatorState {
     }
 
     /// Returns the lowest `registry_version` with which a header can be certified.
-    pub(super) fn get_min_registry_version(&self) -> RegistryVersion {
+    pub fn get_min_registry_version(&self) -> RegistryVersion {
         self.recovery.last_loss.map_or(RegistryVersion(0), |loss| loss.registry_version)
     }
 

@@ -6,6 +6,7 @@ use buttonwood_messages::Call;
 use buttonwood_messages::aggregator::*;
 use buttonwood_messages::recovery::ConfirmCheckpoints;
 use buttonwood_node::{AggregatorCallError, AggregatorClient, NodeContext};
+use buttonwood_protocol::RegistryVersion;
 use buttonwood_protocol::*;
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::Host;
@@ -120,7 +121,10 @@ impl Cluster {
 }
 
 fn build_call(headers: &[EpochHeader]) -> SubmitHeaders {
-    SubmitHeaders { headers: headers.iter().map(attest_header).collect() }
+    SubmitHeaders {
+        headers: headers.iter().map(attest_header).collect(),
+        checked_version: RegistryVersion(0),
+    }
 }
 
 #[test]
@@ -222,7 +226,10 @@ fn only_the_operator_rotates_the_key_and_old_certificates_stay_valid() {
         let sequence = old.get_checkpoint().sequence;
         old.retirement_proof =
             cluster.call_leader(chain, GetRetirementProof { sequence }).await.unwrap();
-        let call = SubmitHeaders { headers: vec![attest_with(&headers[1], &[0, 1], 1)] };
+        let call = SubmitHeaders {
+            headers: vec![attest_with(&headers[1], &[0, 1], 1)],
+            checked_version: RegistryVersion(0),
+        };
         let new = cluster.call_leader(chain, call).await.unwrap().value.inclusions.remove(0);
         for (header, inclusion) in headers.iter().zip([old, new]) {
             let result = inclusion.verify(&header.compute_hash(), &registry, &Default::default());

@@ -5,6 +5,7 @@ use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::*;
 
 use super::fixture::*;
+use crate::round::Decision;
 use crate::signer::Signer;
 use crate::state::{Proposal, RecoveryCommand, matches_local_hash};
 
@@ -85,6 +86,25 @@ fn a_restored_aggregator_pins_exactly_the_cut_and_refuses_every_earlier_header()
     assert!(!registry.is_checkpoint_key_retired(cut.sequence + 1));
     assert_eq!(leader.check_first_epoch(1), Err(AggregatorError::LostHistory(RegistryVersion(2))));
     assert_eq!(leader.check_first_epoch(2), Ok(()));
+}
+
+#[test]
+fn a_sequencer_that_has_missed_a_loss_gets_no_header_of_its_version_certified() {
+    let mut leader = Leader::new();
+    assert!(leader.commit_halt(Halt::Restored) && leader.commit_resumption(Some(0)));
+    let registry_version = RegistryVersion(1);
+    let header = EpochHeader { registry_version, ..build_successor(&build_first_header(0)) };
+    for (checked_version, expected_error, expected_height) in
+        [(0, Some(AggregatorError::LostHistory(registry_version)), 0), (1, None, 1)]
+    {
+        let mut calls = leader.verify_calls(vec![vec![attest_with(&header, &[0, 1], 1)]]);
+        calls[0].submission.checked_version = Some(RegistryVersion(checked_version));
+        let Decision::Reply(result) = leader.run_round(&calls).remove(0) else {
+            panic!("the round has given no reply")
+        };
+        assert_eq!(result.err(), expected_error);
+        assert_eq!(leader.state.get_chain(ChainId(0)).unwrap().header.height.0, expected_height);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use buttonwood_messages::aggregator::{AggregatorError, AttestedHeader, SubmitHeaders};
 use buttonwood_node::{AggregatorCallError, AggregatorClient};
-use buttonwood_protocol::{Certificate, EpochHeader, Height, SecretKey};
+use buttonwood_protocol::{Certificate, EpochHeader, Height, RegistryVersion, SecretKey};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -83,7 +83,8 @@ async fn run_calls(
 ) -> Result<Outcome, AggregatorError> {
     let call_aggregator = async |first_index: usize, end_index: usize| {
         let headers = headers[first_index..end_index].to_vec();
-        let result = client.call(SubmitHeaders { headers }).await;
+        let result =
+            client.call(SubmitHeaders { headers, checked_version: RegistryVersion(0) }).await;
         if result.is_err() {
             sleep(RETRY_INTERVAL).await;
         }

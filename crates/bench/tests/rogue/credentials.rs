@@ -173,7 +173,10 @@ async fn check_submissions_for_another_chain(deployment: &Deployment) {
 
     let signed =
         SignedHeader::sign(epoch.header, deployment.get_network_id(), &victim.signing_keys[0]);
-    let submission = SubmitHeaders { headers: vec![AttestedHeader { signed, attestations }] };
+    let submission = SubmitHeaders {
+        headers: vec![AttestedHeader { signed, attestations }],
+        checked_version: RegistryVersion(0),
+    };
     for node in [INTRUDER, NodeId::Checker(0), NodeId::Gateway(0)] {
         let result = AggregatorClient::new(&create_endpoint(deployment, node))
             .call(submission.clone())

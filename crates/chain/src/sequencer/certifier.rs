@@ -137,9 +137,10 @@ async fn submit_headers(
     headers: Vec<AttestedHeader>,
 ) -> Result<Certifications, AggregatorCallError> {
     let context = &sequencer.chain.context;
+    let checked_version = *sequencer.history_lease.checked_version.borrow();
     let requested_at = context.get_host().get_local_time();
     let TimedReply { value: reply, max_time_ms } =
-        context.aggregator.call(SubmitHeaders { headers }).await?;
+        context.aggregator.call(SubmitHeaders { headers, checked_version }).await?;
     let (time_ms, received_at) = (reply.quota.time_ms, context.get_host().get_local_time());
     sequencer.time.lock().merge_reply(ConfirmedTime {
         time_ms,

@@ -9,7 +9,8 @@ use buttonwood_storage::StorageError;
 use futures::FutureExt;
 
 use super::{Chain, Interruption, Sequencer};
-use crate::state::tables::SEAL_TIMES;
+use crate::state::Command;
+use crate::state::tables::{LOSS_VERSION, SEAL_TIMES};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -78,13 +79,20 @@ async fn find_first_missed_loss(
     let state = chain.replica.lock_state().await;
     let header = state.machine.fetch_header(&state.store, height);
     let certificate = state.machine.fetch_certificate(&state.store, height);
+    let recorded_version = LOSS_VERSION.get(&state.store, &());
     drop(state);
     let Some(header) = Box::pin(header).await? else { return Ok(None) };
     let checkpoint = Box::pin(certificate).await?.map(|it| it.inclusion.checkpoint);
     let registry = chain.context.registry.get();
+    // Release 0.2.0 recorded no loss, but its epochs from after one have a later timestamp.
+    let is_unrecorded = |loss: &AcceptedLoss| match recorded_version {
+        Some(version) => version < loss.registry_version,
+        None => header.timestamp_ms < loss.accepted_at_ms,
+    };
     // A recovery uses the versions of dropped registry entries again, so a lost epoch can have any.
     let loss = losses.iter().find(|loss| {
         header.registry_version < loss.registry_version
+            || is_unrecorded(loss)
             || checkpoint.is_some_and(|it| it.is_signed_by_key_of(loss.cut_sequence, &registry))
     });
     Ok(loss.map(|loss| (header, *loss)))
@@ -118,17 +126,24 @@ async fn find_retained_height(
 /// Returns `Ok` unless the chain's next epoch belongs to a history whose loss the operator has
 /// accepted. Then it returns the chain to its state at the cut, and the sequencer has to start again.
 pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), Interruption> {
-    // Accepting a loss rotates the aggregator's key, so a chain with a later header has none to discard.
-    if view.header.registry_version >= chain.context.registry.get().get_aggregator_key().1 {
+    // Accepting a loss adds a version, so a chain with a certified header of the latest has none to discard.
+    if view.header.registry_version >= view.quota.registry_version {
         return Ok(());
     }
-    let losses = fetch_losses(chain, view).await?;
+    let mut losses = fetch_losses(chain, view).await?;
+    losses.retain(|loss| loss.registry_version > view.header.registry_version);
     let Some(last_loss) = losses.last() else { return Ok(()) };
+    if last_loss.registry_version > chain.context.registry.get().get_aggregator_key().1 {
+        let cause = "a recovery has replaced registry entries that this node still has";
+        return Err(Interruption::Halted(cause.to_owned()));
+    }
     let report_failure =
         |error| Interruption::Conflict(format!("cannot read the epochs after the cut: {error}"));
     let (cut_height, mut result) = (view.header.height, Ok(()));
     let missed = find_first_missed_loss(chain, cut_height.next(), &losses).await;
-    let Some((lost_header, loss)) = missed.map_err(report_failure)? else { return Ok(()) };
+    let Some((lost_header, loss)) = missed.map_err(report_failure)? else {
+        return record_loss(chain, last_loss).await;
+    };
     if lost_header.previous_hash != view.header.compute_hash() {
         return Ok(());
     }
@@ -155,6 +170,15 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
         }
         result = Err(Interruption::Conflict(format!("the chain returned to height {cut_height}")));
     }
+}
+
+/// Precedes the first epoch after `loss`, so that no later sequencer takes that epoch for a lost one.
+async fn record_loss(chain: &Chain, loss: &AcceptedLoss) -> Result<(), Interruption> {
+    let recorded_version = LOSS_VERSION.get(&chain.replica.lock_state().await.store, &());
+    if recorded_version < Some(loss.registry_version) {
+        chain.replica.propose(Command::RecordLoss(loss.registry_version).compress()).await?;
+    }
+    Ok(())
 }
 
 /// Shows the aggregator the stored certificate at `height`, so that it halts if it has lost it.

@@ -76,7 +76,8 @@ pub struct Sequencer {
     /// The height that was committed before this term. An earlier sequencer may have acknowledged
     /// any epoch up to it.
     pub inherited_height: Height,
-    /// The registry version of the aggregator's view from which this sequencer started.
+    /// The chain has discarded the epochs of each loss up to this version. It is at most that of the
+    /// aggregator's key, because a recovery may use any later version again.
     pub start_version: RegistryVersion,
     pub certification: watch::Sender<Certification>,
     pub epochs: Arc<EpochStore>,
@@ -101,7 +102,8 @@ impl Sequencer {
         let policy = chain.replica.lock_state().await.machine.watch_policy();
         let shell = Shell::new(&chain, &certification).await;
         let inherited_height = certification.get_committed_height();
-        let start_version = certification.quota.registry_version;
+        let key_version = chain.context.registry.get().get_aggregator_key().1;
+        let start_version = certification.quota.registry_version.min(key_version);
         let (certification, refusal) =
             (watch::Sender::new(certification), watch::Sender::default());
         Ok(Arc::new(Self {

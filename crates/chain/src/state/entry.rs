@@ -31,6 +31,8 @@ pub enum Command {
     /// that seal in milliseconds. A recovery compares it with the cut.
     TimedEpoch(SealedEpoch, u64),
     Replay(Replay),
+    /// The chain has no epoch of the history whose loss was accepted in that version.
+    RecordLoss(RegistryVersion),
 }
 
 impl Command {

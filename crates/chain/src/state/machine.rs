@@ -337,7 +337,10 @@ impl StateMachine for ChainMachine {
 
     /// Every command that adds or discards an epoch.
     fn is_irrevocable(command: &[u8]) -> bool {
-        !matches!(Command::decompress(command), Command::SetPolicy(_) | Command::Migrate(_))
+        !matches!(
+            Command::decompress(command),
+            Command::SetPolicy(_) | Command::Migrate(_) | Command::RecordLoss(_)
+        )
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
@@ -354,6 +357,10 @@ impl StateMachine for ChainMachine {
             }
             Command::Replay(replay) => {
                 self.apply_replay(store, &replay);
+                None
+            }
+            Command::RecordLoss(version) => {
+                tables::LOSS_VERSION.put(store, &(), &version);
                 None
             }
             Command::Abandon(abandonment) => {

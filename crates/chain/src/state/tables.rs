@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Exit, Hash, Height, Position, TokenId, TokenSupply, TransferId,
-    VersionedPolicy,
+    Address, Amount, ChainId, Exit, Hash, Height, Position, RegistryVersion, TokenId, TokenSupply,
+    TransferId, VersionedPolicy,
 };
 pub use buttonwood_storage::decode_value;
 use buttonwood_storage::{
@@ -63,6 +63,8 @@ pub const REFUSALS: Table<OperationKey, Refusal> = Table::new(21);
 pub const EXPIRED_REFUSALS: Table<u32, Refusal> = Table::new(22);
 /// The seal time of each [`super::Command::TimedEpoch`].
 pub const SEAL_TIMES: Table<Height, u64> = Table::new(23);
+/// The registry version of the last loss whose epochs the chain has discarded. Release 0.2.0 wrote none.
+pub const LOSS_VERSION: Table<(), RegistryVersion> = Table::new(24);
 /// The run of the last sealed epoch, and its header hash.
 pub const LAST_RUN: Table<(), (RunId, Hash)> = Table::new(19);
 

@@ -281,6 +281,9 @@ async fn dead_host_is_replaced_at_a_new_address_and_no_other_bundle_changes() {
     // This host misses the replacement, and its groups wait at the restart gate until both run.
     hosts.stop_host("a2");
     let report = hosts.run("deploy replace-host b1 --name b2 --address 127.0.0.9").expect_json();
+    let other_arguments = "--name b2 --address 127.0.0.9 --public-address 127.0.0.10";
+    let outcome = hosts.run(&format!("deploy replace-host b1 {other_arguments}"));
+    outcome.expect_error(2, "INVALID_ARGUMENT", "b1");
     // The records are sent although the aggregator may lack a majority.
     let deployment = hosts.open_deployment();
     let count_nodes = |host| deployment.list_host_nodes(host).unwrap().len();

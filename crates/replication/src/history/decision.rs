@@ -52,10 +52,9 @@ pub(crate) enum Decision {
 }
 
 impl HistoryState {
-    /// A disk whose `term` is 0 has lost its vote, whatever else it has kept. Legacy disks make no
-    /// quorum, so a group's first start after an upgrade creates a history with an id.
+    /// A disk whose `term` is 0 has lost its vote, whatever else it has kept.
     pub fn new(mut stored: StoredHistory, term: u64, version: u64) -> Self {
-        stored.has_caught_up &= term > 0 && !stored.history.is_legacy();
+        stored.has_caught_up &= term > 0;
         Self { stored, version, founder_versions: None }
     }
 
@@ -106,7 +105,10 @@ impl HistoryReport {
         reports.iter().any(|other| {
             let history = other.get_history();
             let has_run = !other.is_legacy() && other.last_log_id > history.get_base_log_id();
-            self.is_superseded_by(history) || has_run && self.has_legacy_ids_of(history)
+            self.is_superseded_by(history)
+                || has_run
+                    && self.has_legacy_ids_of(history)
+                    && !other.has_two_legacy_peers(reports)
         })
     }
 
@@ -150,15 +152,38 @@ impl HistoryReport {
                 && history.agrees_until(other.get_history(), history.get_base_log_id())
                 && !other.is_discarded(reports)
         };
+        let is_survivor = |other: &&Self| {
+            other.state.stored.previous_history_id == self.state.stored.previous_history_id
+        };
         let mut histories = reports.iter().map(Self::get_history);
         !histories.any(|other| other.get_id() == history.get_id() && other.is_irrevocable())
+            // Two disks that have come from one history have been upgraded, not recovered.
+            && reports.iter().filter(is_survivor).filter(|it| it.state.get_id() == history.get_id()).count() == 1
             // Two returned disks are a quorum by themselves.
             && reports.iter().filter(|other| is_returned(other)).count() == 1
+    }
+
+    /// Returns whether two original legacy disks have returned with entries that this replica's history
+    /// lacks, while that is still revocable. Unlike others, they cannot run beside it.
+    fn has_two_legacy_peers(&self, reports: &PerReplica<Self>) -> bool {
+        let history = self.get_history();
+        let originals = Vec::from_iter(reports.iter().filter(|other| {
+            other.is_legacy() && other.state.stored.has_caught_up && !other.is_discarded(reports)
+        }));
+        let base_log_id = history.get_base_log_id();
+        !self.is_legacy()
+            && base_log_id.is_some()
+            && history.agrees_until(&History::default(), base_log_id)
+            && originals.len() == 2
+            && originals.iter().any(|other| other.last_log_id > base_log_id)
     }
 
     /// Returns whether this replica has to start empty, so that the group continues the log of a returned
     /// disk. A survivor is the evidence of that return, so it waits for the restored replica.
     pub fn is_undone(&self, reports: &PerReplica<Self>) -> bool {
+        if self.has_two_legacy_peers(reports) {
+            return true;
+        }
         let members = reports.iter().filter(|report| {
             report.state.get_id() == self.state.get_id() && report.last_log_id.is_some()
         });
@@ -169,11 +194,13 @@ impl HistoryReport {
         }
     }
 
-    /// An uninitialized replica has caught up with nothing.
+    /// An uninitialized replica has caught up with nothing. Legacy disks make no quorum, so a group's
+    /// first start after an upgrade creates a history with an id.
     fn is_quorum_member(&self, history: &History) -> bool {
         self.state.stored.has_caught_up
             && self.last_log_id.is_some()
             && self.state.get_id() == history.get_id()
+            && !self.is_legacy()
     }
 }
 
@@ -243,17 +270,45 @@ mod tests {
         HistoryReport { state: HistoryState::new(stored, term, index), last_log_id }
     }
 
-    #[test]
-    fn no_legacy_log_joins_or_outvotes_a_group_that_has_run_since_its_upgrade() {
-        let mut reports = [18, 19, 20].map(|index| build_legacy_report(3, index));
+    /// Returns the reports after the group has created a history from `reports`, and appended an entry.
+    fn start_history(mut reports: PerReplica<HistoryReport>) -> PerReplica<HistoryReport> {
         let Decision::Create(change) = decide_history(0, &reports) else {
-            panic!("the upgrade has created no history")
+            panic!("the group has created no history")
         };
         for report in &mut reports {
             assert!(report.state.apply_change(change.clone(), report.last_log_id));
-            let id = LogId { term: 4, index: 22 };
-            (report.last_log_id, report.state.stored.has_caught_up) = (Some(id), true);
+            report.last_log_id = Some(LogId { term: 4, index: 22 });
+            report.state.stored.has_caught_up = true;
         }
+        reports
+    }
+
+    #[test]
+    fn original_legacy_disks_undo_a_recovery_until_it_is_irrevocable() {
+        let list_undone = |reports: [&HistoryReport; 3]| {
+            let reports = reports.map(Clone::clone);
+            reports.each_ref().map(|report| report.is_undone(&reports))
+        };
+        let [lagging, original] = [15, 30].map(|index| build_legacy_report(3, index));
+        let mut backup = build_legacy_report(3, 20);
+        backup.state = HistoryState::new(backup.state.stored, 0, 7);
+        let [mut restored, ..] = start_history([&backup; 3].map(Clone::clone));
+        assert_eq!(list_undone([&original, &lagging, &restored]), [false, false, true]);
+        assert!(!lagging.is_superseded(&[&original, &lagging, &restored].map(Clone::clone)));
+        assert_eq!(list_undone([&original, &restored, &restored]), [false; 3]);
+        restored.state.stored.history.mark_irrevocable(LogId { term: 4, index: 22 });
+        assert_eq!(list_undone([&original, &lagging, &restored]), [false; 3]);
+
+        let [survivor, restored, _] = start_history([&lagging, &backup, &backup].map(Clone::clone));
+        assert_eq!(list_undone([&original, &survivor, &restored]), [false, false, true]);
+        assert_eq!(list_undone([&original, &survivor, &Default::default()]), [false, true, false]);
+        let [upgraded, ..] = start_history([&lagging; 3].map(Clone::clone));
+        assert_eq!(list_undone([&original, &upgraded, &upgraded]), [false; 3]);
+    }
+
+    #[test]
+    fn no_legacy_log_joins_or_outvotes_a_group_that_has_run_since_its_upgrade() {
+        let reports = start_history([18, 19, 20].map(|index| build_legacy_report(3, index)));
         let [idle, ..] = reports;
         let legacy = build_legacy_report(2, 15);
         for (peer, has_peer_quorum) in [(&idle, true), (&legacy, false)] {

@@ -238,7 +238,7 @@ impl Group {
         let old_log = std::mem::replace(&mut follower.log, leader.log.clone());
         if bounds.is_irrevocable && bounds.weakening != Some(Weakening::NoIrrevocableMark) {
             for process in [&mut *leader, follower] {
-                process.state.stored.history.mark_irrevocable(process.log.get_last_id()?, 0);
+                process.state.stored.history.mark_irrevocable(process.log.get_last_id()?);
             }
         }
         let stored = StoredHistory { has_caught_up: false, ..leader.state.stored.clone() };
@@ -344,7 +344,7 @@ impl Bounds {
             Start::Upgraded => {
                 let mut history =
                     legacy.create_branch(ORIGINAL_HISTORY_ID, Log(vec![FIRST]).get_last_id());
-                history.mark_irrevocable(LogId { term: 2, index: 1 }, 0);
+                history.mark_irrevocable(LogId { term: 2, index: 1 });
                 if self.weakening == Some(Weakening::NoUpgradeHistory) {
                     legacy = history.clone();
                 }

@@ -42,7 +42,8 @@ impl Liar {
             let attestations = self.forge_attestations(&header);
             self.hub.sign_header(header, attestations)
         });
-        let submission = SubmitHeaders { headers: headers.collect() };
+        let submission =
+            SubmitHeaders { headers: headers.collect(), checked_version: RegistryVersion(0) };
 
         let refusal_counts = [AtomicU64::new(0), AtomicU64::new(0)];
         let mut floods = Vec::new();

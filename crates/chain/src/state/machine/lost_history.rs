@@ -9,7 +9,7 @@ use buttonwood_storage::{DataDirectory, StorageError, Store};
 
 use super::ChainMachine;
 use crate::state::history::{HistoryForm, RecallPlan};
-use crate::state::tables::SEAL_TIMES;
+use crate::state::tables::{LOSS_VERSION, SEAL_TIMES};
 use crate::state::{Command, EpochSource};
 
 /// Bounds the time and memory of one [`Rewind`], unless it is the last or a single epoch is larger.
@@ -137,6 +137,7 @@ impl ChainMachine {
         if !self.can_apply_rewind(store, &replay.rewind) {
             return;
         }
+        LOSS_VERSION.put(store, &(), &replay.registry_version);
         let mut epochs = Vec::new();
         self.rewind_to(store, replay.rewind.height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {

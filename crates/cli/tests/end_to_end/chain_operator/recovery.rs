@@ -530,16 +530,29 @@ async fn a_backup_fails_if_it_reaches_only_one_aggregator_replica() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again() {
-    recover_with_forked_registry(true).await;
+    recover_with_forked_registry(LostEpochs::BeforeChange).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_unreached_chain_discards_lost_epochs_that_all_have_the_version_of_the_loss() {
-    recover_with_forked_registry(false).await;
+    recover_with_forked_registry(LostEpochs::AfterChange).await;
 }
 
-/// With `has_earlier_claim`, a lost epoch of chain 1 precedes the change that the recovery drops.
-async fn recover_with_forked_registry(has_earlier_claim: bool) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unreached_chain_discards_an_uncertified_epoch_that_has_the_version_of_the_loss() {
+    recover_with_forked_registry(LostEpochs::Uncertified).await;
+}
+
+/// The lost epochs of chain 1, relative to the change that the recovery drops.
+#[derive(PartialEq)]
+enum LostEpochs {
+    BeforeChange,
+    AfterChange,
+    /// The change pauses the chain, which then commits a credit.
+    Uncertified,
+}
+
+async fn recover_with_forked_registry(lost_epochs: LostEpochs) {
     let network = Network::start().await;
     let (cluster, deployment) = (&network.cluster, network.cluster.get_deployment());
     network.run_operator("set-quota 0 --exits-per-second 30000").expect_json();
@@ -549,19 +562,33 @@ async fn recover_with_forked_registry(has_earlier_claim: bool) {
         let lost = network.withdraw_manually(amount).await;
         network.client.claim_output(&lost, 0).await.unwrap();
     };
-    if has_earlier_claim {
+    if lost_epochs == LostEpochs::BeforeChange {
         claim_withdrawal(900_000).await;
     }
-    network.run_operator("set-quota 0 --exits-per-second 40000").expect_json();
+    let change = match lost_epochs {
+        LostEpochs::Uncertified => "pause-chain 1",
+        _ => "set-quota 0 --exits-per-second 40000",
+    };
+    network.run_operator(change).expect_json();
     let get_learned_path = |node| deployment.get_node_directory(node).join("learned.bin");
     let (unreached, others): (Vec<_>, Vec<_>) =
         deployment.list_nodes().into_iter().partition(|node| node.get_group() == Some(DESTINATION));
     wait_until("every node has the change", || {
         network.run_operator("publish").expect_json()["unreached_node_count"] == 0
     });
-    if !has_earlier_claim {
+    if lost_epochs == LostEpochs::AfterChange {
         claim_withdrawal(1).await;
         claim_withdrawal(2).await;
+    }
+    if lost_epochs == LostEpochs::Uncertified {
+        let outputs = vec![network.build_output(1, ClaimMode::Automatic)];
+        let id = generate_transfer_id();
+        network.client.withdraw(&network.alice, ChainId(0), id, outputs).await.unwrap();
+        let read_balance =
+            format!("balance --chain 1 {} --timeout-seconds 2", network.bob.get_address());
+        wait_until("chain 1 has a refused epoch", || {
+            network.run(&read_balance).exit_code != Some(0)
+        });
     }
 
     unreached.iter().for_each(|node| cluster.pause_node(*node).unwrap());

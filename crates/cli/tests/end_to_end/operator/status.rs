@@ -89,7 +89,8 @@ async fn status_names_dead_replicas_revoked_keys_an_exceeded_quota_and_equivocat
         );
         let signed = SignedHeader::sign(header, id, chain_key);
         let headers = vec![AttestedHeader { signed, attestations: vec![attestation] }];
-        match aggregator.call(SubmitHeaders { headers }).await {
+        match aggregator.call(SubmitHeaders { headers, checked_version: RegistryVersion(0) }).await
+        {
             Ok(_) => None,
             Err(AggregatorCallError::Refused(error)) => Some(error),
             Err(error) => panic!("{error}"),

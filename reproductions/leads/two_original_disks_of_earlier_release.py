@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""P1, UPG-1: two original disks that 0.2.0 last used do not continue their history before `accept-loss`.
+
+All three replicas report `diverged`, so the documented undo moves the originals away. With --control the current release
+has used the disks.
+"""
+
+import shutil
+import signal
+import time
+
+from network import HOSTS, INITIAL_BALANCE, HarnessError, get_binary, log, run_test, wait_until
+
+TRANSFER_COUNT = 10
+
+
+def test_undone_recovery(network, is_control):
+    if not is_control:
+        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.create()
+    network.run_checked("deploy", "backup", "--output-directory", "backup")
+    network.send_transfers(0, 1, TRANSFER_COUNT)
+    network.stop_hosts(signal_number=signal.SIGKILL)
+    for name in HOSTS[:2]:
+        shutil.copytree(network.get_host_path(name, "data"), network.directory / f"original-{name}")
+    network.binary = get_binary()
+    network.restore_network("backup")
+    if not wait_until(lambda: all("CHAIN_STOPPED" in str(network.get_balance_or_error(it, 1, 1)) for it in (0, 1)), 40):
+        raise HarnessError("the restored network has not halted within 40 s")
+    time.sleep(2)
+    network.stop_hosts()
+    for name in HOSTS[:2]:
+        shutil.rmtree(network.get_host_path(name, "data"))
+        (network.directory / f"original-{name}").rename(network.get_host_path(name, "data"))
+    network.restart_hosts()
+    balance = network.get_balance_or_error(1, 1, 15)
+    roles = {network.locate_node(it["node"])[0]: it["role"] for it in network.get_replica_statuses(1) if "role" in it}
+    log(roles)
+    diverged_hosts = sorted(name for name, role in roles.items() if "diverged" in role)
+    expected = INITIAL_BALANCE + TRANSFER_COUNT
+    return (
+        balance == expected,
+        f"expected the balance {expected} and only host-2 diverged; got {balance} and {diverged_hosts}",
+    )
+
+
+run_test(test_undone_recovery)
