@@ -5,7 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Limited};
+use hyper::header::RANGE;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{Client, connect};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -19,6 +20,15 @@ use rustls::{ClientConfig, RootCertStore};
 /// Below the 20 s after which S3 closes an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_IDLE_CONNECTIONS: usize = 8;
+/// Bounds the body of an error, and what a response may have beyond the requested range.
+const MAX_EXCESS_BYTES: usize = 64 << 10;
+
+/// Returns `None` unless `request` has a range with both bounds.
+fn parse_range_length(request: &HttpRequest) -> Option<usize> {
+    let range = request.headers().get(RANGE)?.to_str().ok()?;
+    let (first, last) = range.strip_prefix("bytes=")?.split_once('-')?;
+    (last.parse::<usize>().ok()? + 1).checked_sub(first.parse().ok()?)
+}
 
 #[derive(Clone, Debug)]
 pub struct HyperClient(Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>);
@@ -52,13 +62,16 @@ impl HyperClient {
 #[async_trait::async_trait]
 impl HttpService for HyperClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let max_body_bytes = parse_range_length(&request).unwrap_or(0) + MAX_EXCESS_BYTES;
         let response = self.0.request(request).await.map_err(|error| {
             let kind =
                 if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
             HttpError::new(kind, error)
         })?;
-        let convert_error = |error| HttpError::new(HttpErrorKind::Interrupted, error);
-        Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
+        let convert_error =
+            |error| HttpError::new(HttpErrorKind::Interrupted, io::Error::other(error));
+        let limit_body = |body| Limited::new(body, max_body_bytes).map_err(convert_error);
+        Ok(response.map(|body| HttpResponseBody::new(limit_body(body))))
     }
 }
 

@@ -9,6 +9,7 @@ import {
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
 import { LivenessMonitor } from "./liveness.js";
+import { limitMessageSize } from "./message-limit.js";
 import { Buttonwood, ErrorSchema } from "./proto.js";
 import type { Registry } from "./protocol/registry.js";
 
@@ -24,6 +25,7 @@ const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND"];
 /** Every gateway would give these errors. */
 const CHAIN_STATE_CODES = ["NOT_CERTIFIED", "QUOTA_EXCEEDED"];
 const NETWORK_HEADER = "buttonwood-network";
+const STREAM_CONTENT_TYPE = "application/connect+proto";
 const DOWNLOAD_PATH = /\/(Subscribe\w+|ReadEpochs|GetChainGenesis)$/;
 /** A download's attempt is extended as long as each period brings its server's downloads this much. */
 const MIN_DOWNLOAD_PROGRESS_BYTES = 64 * 1024;
@@ -68,8 +70,11 @@ export function createService(
   }
   // Connect asks for `redirect: "error"`, with which Node.js ignores the abort signal after a garbage
   // collection, and leaks the connection. With "manual", a redirect fails by its status instead.
-  const fetchWithoutRedirects: typeof fetch = (input, options) =>
-    (fetchResponse ?? fetch)(input, { ...options, redirect: "manual" });
+  const fetchWithoutRedirects: typeof fetch = async (input, options) => {
+    const isStream = new Headers(options?.headers).get("content-type") === STREAM_CONTENT_TYPE;
+    const response = await (fetchResponse ?? fetch)(input, { ...options, redirect: "manual" });
+    return limitMessageSize(response, isStream);
+  };
   const addNetwork: Interceptor = (next) => (request) => {
     if (networkId !== undefined) request.header.set(NETWORK_HEADER, networkId);
     return next(request);

@@ -3,11 +3,12 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { RequestListener, ServerResponse } from "node:http";
+import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { ATTEMPT_TIMEOUT_MS, Caller } from "../src/caller.js";
+import { ATTEMPT_TIMEOUT_MS, Caller, createService } from "../src/caller.js";
 import { LivenessMonitor } from "../src/liveness.js";
 import { startServer } from "./support.js";
 
@@ -164,3 +165,26 @@ test("a download outlasts its timeout while bytes arrive", async (context) => {
   const caller = new Caller({ urls: [url], timeoutMs: 5000 });
   await caller.call((service, signal) => service.readEpochs({}, { signal }), { isDownload: true });
 });
+
+for (const isStream of [false, true]) {
+  test(`an oversized ${isStream ? "stream message" : "response"} is refused`, async (context) => {
+    const chunk = new Uint8Array(1 << 20);
+    const chunkCount = 256;
+    let sentCount = 0;
+    function* generateBody(): Generator<Uint8Array> {
+      // The second header declares all chunks as one message.
+      if (isStream) yield new Uint8Array([...EMPTY_ENVELOPE, 0, chunkCount >> 4, 0, 0, 0]);
+      for (; sentCount < chunkCount; sentCount++) yield chunk;
+    }
+    const url = await startServer(context, (_, response) => {
+      response.setHeader("content-type", `application/${isStream ? "connect+proto" : "proto"}`);
+      pipeline(generateBody, response).catch(() => undefined);
+    });
+    const service = createService(url, undefined);
+    const readStream = async (): Promise<void> => {
+      for await (const response of service.subscribeExits({})) assert.ok(response);
+    };
+    await assert.rejects(isStream ? readStream() : service.getNetworkInfo({}), /exceeds/);
+    assert.ok(sentCount < chunkCount, "the client has read the whole body");
+  });
+}
