@@ -1,7 +1,7 @@
 //! The controller: serves the bundles, rebuilds the nodes of a host that stays dead on their standby
 //! hosts, and moves sequencers by load. It needs no signing key, and settlement does not need it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ use crate::{Deployment, DeploymentError, NodeHealth, Operator};
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// The most replacements that are catching up at a time.
 const MAX_CONCURRENT_REBUILDS: usize = 16;
+/// A replacement counts towards that limit for this long, or for `dead_host_timeout` if that is longer.
+/// One that cannot catch up would otherwise block the rebuilds of other groups.
+const MIN_REBUILD_SLOT_TIME: Duration = Duration::from_secs(60);
 /// How long the check of a rebuilt replica's peers lets its new host fetch it.
 const RELEASE_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -42,6 +45,8 @@ struct Controller<'a> {
     server: Option<BundleServer>,
     /// The withheld replicas whose peers have answered in the last round.
     released_replicas: BTreeSet<NodeId>,
+    /// When this process first found each node that has yet to catch up on its new host.
+    move_start_times: BTreeMap<NodeId, Instant>,
     /// What the last round has reported.
     problems: BTreeSet<String>,
 }
@@ -90,6 +95,7 @@ pub async fn run_controller(
         report,
         server: None,
         released_replicas: BTreeSet::new(),
+        move_start_times: BTreeMap::new(),
         problems: BTreeSet::new(),
     };
     loop {
@@ -155,7 +161,13 @@ impl Controller<'_> {
         if round.renew_releases(&mut self.released_replicas, self.report).await? {
             return Ok(());
         }
-        let mut decisions = round.decide_rebuilds(self.dead_host_timeout).await?;
+        let moving_nodes = placement.list_moving_nodes();
+        self.move_start_times.retain(|node, _| moving_nodes.contains(node));
+        let slot_time = self.dead_host_timeout.max(MIN_REBUILD_SLOT_TIME);
+        let overdue_nodes = BTreeSet::from_iter(moving_nodes.into_iter().filter(|node| {
+            self.move_start_times.entry(*node).or_insert_with(Instant::now).elapsed() >= slot_time
+        }));
+        let mut decisions = round.decide_rebuilds(self.dead_host_timeout, &overdue_nodes).await?;
         if decisions.changes_nodes() {
             // Catching up is a load that ends by itself.
             self.balancer.restart_measurement(Instant::now());
@@ -193,6 +205,7 @@ impl Controller<'_> {
             return Ok(());
         }
         for Assignment { host, signed, .. } in &rebuilds {
+            self.move_start_times.remove(&signed.record.node);
             (self.report)(&format!("rebuilding {} on host {host}", signed.record.node));
         }
         caught_up_nodes.iter().for_each(|node| (self.report)(&format!("{node} has caught up")));
@@ -338,7 +351,11 @@ impl Round<'_> {
         2 * statuses.iter().flatten().count() > statuses.len()
     }
 
-    async fn decide_rebuilds(&self, timeout: Duration) -> Result<Decisions, DeploymentError> {
+    async fn decide_rebuilds(
+        &self,
+        timeout: Duration,
+        overdue_nodes: &BTreeSet<NodeId>,
+    ) -> Result<Decisions, DeploymentError> {
         let Self { deployment, placement, operator, .. } = self;
         let mut decisions = Decisions::default();
         let mut dead_nodes = self.find_dead_nodes(timeout, &mut decisions.problems).await;
@@ -384,6 +401,9 @@ impl Round<'_> {
                 (None, None) => "none of its standby hosts runs",
             };
             decisions.problems.insert(format!("cannot rebuild {node}: {cause}"));
+        }
+        for node in moving_nodes.extract_if(.., |node| overdue_nodes.contains(node)) {
+            decisions.problems.insert(format!("the replacement of {node} is slow to catch up"));
         }
         decisions.rebuilds.truncate(MAX_CONCURRENT_REBUILDS.saturating_sub(moving_nodes.len()));
         Ok(decisions)
