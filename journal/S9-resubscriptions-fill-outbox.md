@@ -8,6 +8,6 @@ subscription with a whole window, and the source then queued its last 2.5 s of e
 **Fix.** A source remembers for 2.5 s what it has sent ahead of a destination's backlog, across subscriptions. An honest chain also keeps its credit accounting across policies.
 The slowest transfer then took 0.1 s.
 
-**Cost.** After a failover during a backlog, exits that were in flight ahead of it can wait for the backlog.
+**Cost.** After a failover during a backlog, exits that were in flight ahead of it could wait for the backlog, until [H89](H89-failover-queues-transfers-behind-backlog.md).
 
 **Test.** `resubscriptions_get_each_recent_exit_at_most_twice`, which failed without the fix.

@@ -44,9 +44,9 @@ struct Connection {
     /// By path.
     tables: [SubscriptionTable; 2],
     filters: FilterCache,
-    /// By destination, when it was first sent fresh bundles in the last [`MIN_RESCAN_AGE`], and their end.
-    /// It outlives a subscription, because fresh bundles cost no look-up and so have no other bound.
-    fresh_ends: BTreeMap<ChainId, (Instant, Position)>,
+    /// By destination, when fresh bundles were last repeated for a new subscription, and their end. They
+    /// are repeated once in [`MIN_RESCAN_AGE`], because they cost no look-up and so have no other bound.
+    fresh_ends: BTreeMap<ChainId, (Option<Instant>, Position)>,
     outbox: VecDeque<(Publication, usize)>,
     outbox_bytes: usize,
 }
@@ -360,11 +360,15 @@ impl Connection {
                         || Some(start)
                             < index.get_exit_end(run.destination, DeliveryPath::Rescan, now))
                 {
-                    let sent = self.fresh_ends.entry(run.destination).or_insert((now, Position(0)));
-                    if sent.0 + MIN_RESCAN_AGE <= now {
-                        *sent = (now, Position(0));
+                    let (repeated_at, fresh_end) =
+                        self.fresh_ends.entry(run.destination).or_insert((None, Position(0)));
+                    // A successor lacks what went to the previous sequencer.
+                    if subscription.fresh_position < *fresh_end
+                        && repeated_at.is_none_or(|time| time + MIN_RESCAN_AGE <= now)
+                    {
+                        (*repeated_at, *fresh_end) = (Some(now), Position(0));
                     }
-                    subscription.fresh_position = subscription.fresh_position.max(sent.1);
+                    subscription.fresh_position = subscription.fresh_position.max(*fresh_end);
                     bundles.extend(run.take_bundle(
                         &certified.log,
                         filter,
@@ -372,7 +376,7 @@ impl Connection {
                         capacity,
                         true,
                     ));
-                    sent.1 = subscription.fresh_position;
+                    *fresh_end = subscription.fresh_position;
                 }
                 continue;
             }

@@ -52,9 +52,15 @@ fn exit_that_found_the_window_full_overtakes_the_backlog_once_credit_returns() {
     assert!(credits.contains_key(&(ChainId(SOURCE), Position(100_000))) && credits.len() < 100_000);
 }
 
-/// Subscribes to [`SOURCE`] from position 0 every 50 ms, and counts the exits of fresh bundles.
-async fn resubscribe_repeatedly(context: NodeContext, fresh_count: Arc<AtomicUsize>) {
-    tokio::time::sleep(Duration::from_millis(200)).await;
+/// Subscribes to [`SOURCE`] from position 0 after `delay_ms` and then every 50 ms, `subscription_count` times
+/// in all, and counts the exits of fresh bundles.
+async fn resubscribe_repeatedly(
+    context: NodeContext,
+    fresh_count: Arc<AtomicUsize>,
+    delay_ms: u64,
+    subscription_count: usize,
+) {
+    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
     let (sender, mut receiver) =
         context.endpoint.open::<SubscriptionService>(PRIMARY_RELAYER).await.unwrap();
     tokio::spawn(async move {
@@ -66,9 +72,31 @@ async fn resubscribe_repeatedly(context: NodeContext, fresh_count: Arc<AtomicUsi
     let subscription = Subscription::from_cursor(1, CREDIT_WINDOW, Position(0));
     let (filter, subscriptions) = (Default::default(), vec![(ChainId(SOURCE), subscription)]);
     let request = RelayRequest::Subscribe { filter, subscriptions };
-    while sender.send(&request).await.is_ok() {
+    for _ in 0..subscription_count {
+        if sender.send(&request).await.is_err() {
+            return;
+        }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+    std::future::pending().await
+}
+
+#[test]
+fn a_successor_gets_the_fresh_exits_that_went_to_the_previous_sequencer() {
+    let [first_count, total_count] = [1, 2].map(|subscription_count| {
+        let (mut cluster, fresh_count) = (Cluster::new(), Arc::new(AtomicUsize::new(0)));
+        let shared_count = fresh_count.clone();
+        cluster.start_node(get_replica(DESTINATION, 0), move |context| {
+            resubscribe_repeatedly(context, shared_count.clone(), 5_000, subscription_count)
+        });
+        cluster.start_remaining_nodes();
+        for interval_ms in [4_000, 3_000] {
+            cluster.publish_exits(SOURCE, 10);
+            cluster.run_for_ms(interval_ms);
+        }
+        fresh_count.load(Ordering::Relaxed)
+    });
+    assert_eq!((first_count, total_count), (10, 20));
 }
 
 #[test]
@@ -76,7 +104,7 @@ fn resubscriptions_get_each_recent_exit_at_most_twice() {
     let (mut cluster, fresh_count) = (Cluster::new(), Arc::new(AtomicUsize::new(0)));
     let shared_count = fresh_count.clone();
     cluster.start_node(get_replica(DESTINATION, 0), move |context| {
-        resubscribe_repeatedly(context, shared_count.clone())
+        resubscribe_repeatedly(context, shared_count.clone(), 200, usize::MAX)
     });
     cluster.start_remaining_nodes();
     for _ in 0..40 {

@@ -1,0 +1,12 @@
+# H89: after a failover, transfers in flight waited for a whole backlog
+
+**Found by** an independent tester, a model, with `history/failover_queues_transfer_behind_backlog.py`: they took 54 s instead of 1 s.
+
+**Cause.** Since [S9](S9-resubscriptions-fill-outbox.md), a source sent no recent exit ahead of a backlog twice within a period of 2.5 s, so a new sequencer did not get what had gone to the old one.
+
+**Fix.** The period now starts with a repetition. The first new subscription gets the recent exits again, and further ones within 2.5 s do not, which keeps S9's bound.
+The slowest transfer then took 1.6 s.
+
+**Not covered:** a failover within 2.5 s of another or of a change of policy, and exits that were certified more than 2.5 s before the new subscription.
+
+**Test.** `a_successor_gets_the_fresh_exits_that_went_to_the_previous_sequencer`, which failed without the fix.
