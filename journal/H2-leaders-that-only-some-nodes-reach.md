@@ -12,4 +12,4 @@ H18's `hub/silent_checker_external_chain.py` went along: a gateway asks a checke
 
 **Cost.** A gateway opens one TCP connection to each leader every 4 s. While half of the relayers are dead, each sequencer asks its peers that often. A forwarded call waits 50 ms.
 
-**Tests.** Two in the simulation's `sick_leaders.rs`, which were not run without their fixes. The refused connections and the silent checker have only their scripts.
+**Tests.** Two in the simulation's `sick_leaders.rs`, which were not run without their fixes. `a_leader_that_refuses_new_connections_hands_over` fails without its fix. The silent checker has only its script.

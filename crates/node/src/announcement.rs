@@ -24,20 +24,23 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 /// Within this time, one node's requests share a connection attempt.
 const MIN_CALLBACK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Exceeds a jumbo frame, so that a link which loses large packets fails a probe.
+pub(crate) const PROBE_PADDING_BYTES: usize = 10 << 10;
+
 /// The handshake carries the record. A request of `true` asks whether the server can connect to the client
-/// in turn, and any other is answered with `true`.
+/// in turn, and any other is answered with `true`. The response repeats the request's padding.
 pub(crate) struct AnnouncementService;
 
 impl Service for AnnouncementService {
     const ID: u8 = 23;
     const NAME: &str = "announcement";
-    type Request = bool;
-    type Response = bool;
-    const MAX_REQUEST_BYTES: usize = 64;
-    const MAX_RESPONSE_BYTES: usize = 64;
+    type Request = (bool, Vec<u8>);
+    type Response = (bool, Vec<u8>);
+    const MAX_REQUEST_BYTES: usize = PROBE_PADDING_BYTES + 64;
+    const MAX_RESPONSE_BYTES: usize = PROBE_PADDING_BYTES + 64;
     /// An announcement and a `PoolProbe`.
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
-    const MAX_IN_FLIGHT_BYTES: usize = 4 << 10;
+    const MAX_IN_FLIGHT_BYTES: usize = 4 * PROBE_PADDING_BYTES;
     /// A `PoolProbe` counts an answer that is this late.
     const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -62,7 +65,7 @@ impl Service for AnnouncementService {
 pub fn start_announcements(endpoint: &Endpoint) {
     // The keys come from operator-signed records, which bounds them.
     let (server, callbacks) = (endpoint.clone(), Mutex::new(BTreeMap::new()));
-    let handle_request = move |peer: Arc<NodeRecord>, needs_callback: bool| {
+    let handle_request = move |peer: Arc<NodeRecord>, (needs_callback, padding): (bool, _)| {
         let callback = needs_callback.then(|| {
             let start_callback =
                 || (Instant::now(), connect_back(server.clone(), peer.node).boxed().shared());
@@ -73,7 +76,7 @@ pub fn start_announcements(endpoint: &Endpoint) {
             }
             latest.1.clone()
         });
-        OptionFuture::from(callback).map(|is_connected| is_connected.unwrap_or(true))
+        OptionFuture::from(callback).map(|is_connected| (is_connected.unwrap_or(true), padding))
     };
     tokio::spawn(serve_rpc::<AnnouncementService>(endpoint, handle_request));
     if endpoint.get_record().record.incarnation > FIRST_INCARNATION {
@@ -95,7 +98,9 @@ async fn announce_record(endpoint: Endpoint) {
     while !nodes.is_empty() {
         let calls = stream::iter(nodes).map(|node| {
             let client = RpcClient::<AnnouncementService>::new(&endpoint, node);
-            async move { client.call(&false, ANNOUNCEMENT_TIMEOUT).await.err().map(|_| node) }
+            async move {
+                client.call(&(false, Vec::new()), ANNOUNCEMENT_TIMEOUT).await.err().map(|_| node)
+            }
         });
         let failures: Vec<_> = calls.buffer_unordered(MAX_CONCURRENT_ANNOUNCEMENTS).collect().await;
         nodes = failures.into_iter().flatten().collect();

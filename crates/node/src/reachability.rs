@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::announcement::AnnouncementService;
+use crate::announcement::{AnnouncementService, PROBE_PADDING_BYTES};
 
 /// How long the nodes that answered last have before others are asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -137,10 +137,10 @@ impl PoolProbe {
             member.calls.try_join_next();
             if member.calls.is_empty() {
                 let (client, answer_times) = (member.client.clone(), self.answer_times.clone());
-                let needs_callback = self.needs_callback;
+                let request = (self.needs_callback, vec![0; PROBE_PADDING_BYTES]);
                 member.calls.spawn(async move {
-                    if client.call(&needs_callback, AnnouncementService::PING_TIMEOUT).await
-                        == Ok(true)
+                    if let Ok((true, _)) =
+                        client.call(&request, AnnouncementService::PING_TIMEOUT).await
                     {
                         answer_times.send_modify(|times| _ = times.insert(node, Instant::now()));
                     }
@@ -190,7 +190,7 @@ mod tests {
                     let permit = answers.clone().acquire_owned();
                     async {
                         permit.await.unwrap().forget();
-                        true
+                        (true, Vec::new())
                     }
                 }));
             }

@@ -107,7 +107,14 @@ pub(crate) async fn compare_fitness(
     let (raft, log) = (context.get_raft()?, &context.peers.log);
     let is_fitter = match impairment {
         Impairment::StalledSync { age_ms } => {
-            log.estimate_sync_duration() * MIN_SYNC_SPEEDUP < Duration::from_millis(age_ms)
+            let max_duration = Duration::from_millis(age_ms) / MIN_SYNC_SPEEDUP;
+            log.estimate_sync_duration() < max_duration && {
+                // An idle follower has not synced since the stall began.
+                log.rewrite_hard_state(false);
+                let sync =
+                    timeout(max_duration.min(MAX_LEADER_CHECK_TIME), log.wait_until_synced());
+                matches!(sync.await, Ok(Ok(())))
+            }
         }
         Impairment::StalledApply { committed_id } => {
             context.suspend_apply_batching();

@@ -151,3 +151,11 @@ fn a_leader_whose_disk_stalls_hands_over_although_it_proposes_nothing() {
     cluster.run_for_ms(8_000);
     assert!(cluster.is_leader(1) || cluster.is_leader(2));
 }
+
+#[test]
+fn an_idle_leader_keeps_its_term_while_every_disk_stalls() {
+    let mut cluster = start_cluster(1, &[0, 1, 2]);
+    let role = cluster.get_role(0);
+    cluster.run_for_ms(30_000);
+    assert_eq!(cluster.get_role(0), role);
+}

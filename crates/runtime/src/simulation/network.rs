@@ -81,6 +81,8 @@ pub(super) struct Network {
     pub limited_bytes: u64,
     /// A larger write of such a machine never arrives, and blocks its connection.
     pub max_write_bytes: BTreeMap<MachineId, usize>,
+    /// They keep their connections, and can open others.
+    refusing_machines: BTreeSet<MachineId>,
     pub trace_hash: u64,
     /// The machine that last listened on each address.
     address_owners: BTreeMap<String, MachineId>,
@@ -96,6 +98,11 @@ impl super::Simulation {
     pub fn drop_large_writes(&mut self, machine: MachineId, max_bytes: usize) {
         self.network.lock().max_write_bytes.insert(machine, max_bytes);
     }
+
+    /// Resets each new connection to `machine`, as a firewall rule does.
+    pub fn refuse_new_connections(&mut self, machine: MachineId) {
+        self.network.lock().refusing_machines.insert(machine);
+    }
 }
 
 impl Network {
@@ -109,6 +116,7 @@ impl Network {
             receive_rates: BTreeMap::new(),
             limited_bytes: 0,
             max_write_bytes: BTreeMap::new(),
+            refusing_machines: BTreeSet::new(),
             trace_hash: 0,
             address_owners: BTreeMap::new(),
             listeners: BTreeMap::new(),
@@ -321,13 +329,15 @@ impl Network {
         let state = self.sockets.get_mut(&receiver).expect("a segment's receiver exists");
         match segment {
             Segment::Connect { address } => match self.listeners.get_mut(&address) {
-                Some(listener) => {
+                Some(listener)
+                    if !self.refusing_machines.contains(&self.address_owners[&address]) =>
+                {
                     (state.machine, state.is_established) = (self.address_owners[&address], true);
                     listener.backlog.push_back(receiver);
                     listener.wakers.drain(..).for_each(Waker::wake);
                     self.send_segment(receiver, Segment::Accept);
                 }
-                None => {
+                _ => {
                     self.send_segment(receiver, Segment::Reset);
                     self.mark_closed(receiver);
                 }

@@ -1,7 +1,7 @@
 //! Failures of one machine that must cost no chain its deadline, with no operator action.
 
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
-use buttonwood_runtime::simulation::{Failure, SimulationSettings};
+use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
 use buttonwood_simulation::{Cluster, Configuration, Workload};
 use buttonwood_transport::testing::list_replicas;
 
@@ -127,6 +127,39 @@ fn a_sequencer_that_alone_cannot_reach_the_relayers_hands_over() {
 fn a_leader_that_alone_cannot_reach_the_gateways_hands_over() {
     for group in GROUPS {
         cut_leader_off(group, |node| matches!(node, NodeId::Gateway(_)));
+    }
+}
+
+/// Requires that the leader of `group` hands over after `inject_fault` on its machine, in an idle network.
+fn assert_leader_hands_over(group: GroupId, inject_fault: impl Fn(&mut Cluster, MachineId)) {
+    let mut cluster = start_cluster();
+    let leader = cluster.wait_for_leader(group);
+    // The probes' connections exist by then.
+    cluster.simulation.run_for(10 * SECOND);
+    let machine = cluster.get_machine(leader);
+    inject_fault(&mut cluster, machine);
+    for _ in 0..3 {
+        cluster.simulation.run_for(DEADLINE_SECONDS * SECOND);
+        assert_ne!(cluster.wait_for_leader(group), leader);
+    }
+    assert_transfer_settles(&mut cluster);
+}
+
+#[test]
+fn a_leader_that_refuses_new_connections_hands_over() {
+    for group in GROUPS {
+        assert_leader_hands_over(group, |cluster, machine| {
+            cluster.simulation.refuse_new_connections(machine);
+        });
+    }
+}
+
+#[test]
+fn a_leader_whose_links_lose_only_messages_above_its_appends_hands_over() {
+    for group in GROUPS {
+        assert_leader_hands_over(group, |cluster, machine| {
+            cluster.simulation.drop_large_writes(machine, 8_000);
+        });
     }
 }
 
