@@ -6,4 +6,4 @@
 
 **Fix.** The repair truncates that block before it writes it, and a failed file no longer stops the others.
 
-**Tests.** The script, which needs a real page cache and is not in CI, and `a_table_that_cannot_be_opened_does_not_keep_parity_from_restoring_another`.
+**Tests.** `an_unreadable_block_is_restored_also_if_it_is_the_partial_last_one`, which fails without the fix, and `a_table_that_cannot_be_opened_does_not_keep_parity_from_restoring_another`.

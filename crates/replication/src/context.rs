@@ -108,9 +108,10 @@ impl ReplicaContext {
         let recovered = Report::new(&log.get_hard_state(), log.get_last_id());
         let history_file = Arc::new(HistoryFile::new(directory.clone()));
         let mut stored = match log.get_history() {
-            Some(stored) if log.get_last_id() == flushed.id => {
-                let (file, flushed_id) = (history_file.clone(), flushed.id);
-                host.run_blocking(move || file.select_later_history(stored, flushed_id)).await?
+            // Raft never runs in the default history, so a disk that has a later one has left it.
+            Some(stored) if log.get_last_id() == flushed.id || stored.history.is_legacy() => {
+                let (file, last_id) = (history_file.clone(), log.get_last_id());
+                host.run_blocking(move || file.select_later_history(stored, last_id)).await?
             }
             Some(stored) => stored,
             None => {

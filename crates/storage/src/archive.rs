@@ -108,6 +108,9 @@ impl Archive {
                 let cause = format!("the length is {found} bytes, expected at least {expected}");
                 return Err(StorageError::corrupt(&path, cause));
             }
+            // Truncating or extending a partial page reads it.
+            let last_byte = file.read_at(expected - 1, &mut [0]).with_path("read", &path);
+            last_byte.map_err(StorageError::classify_read_failure)?;
             file.set_length(expected).with_path("truncate", &path)?;
             tail.segment = Some((index, file));
         }

@@ -179,7 +179,12 @@ fn is_damaged_copy(contents: &str, expected: &str, has_other_version: bool) -> b
         .count();
     let is_overwritten =
         has_expected_length && !contents.contains("node=") && !contents.contains("network=");
-    has_checksum || is_overwritten || !is_without_checksum && changed_count <= MAX_DAMAGED_BYTES
+    let is_partly_zeroed = has_expected_length
+        && contents.chars().zip(expected.chars()).all(|(found, it)| found == it || found == '\0');
+    has_checksum
+        || is_overwritten
+        || is_partly_zeroed
+        || !is_without_checksum && changed_count <= MAX_DAMAGED_BYTES
 }
 
 fn find_field<'a>(contents: &'a str, field: &str) -> Option<&'a str> {

@@ -211,3 +211,28 @@ impl StoreSnapshot {
         Ok(repair)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_runtime::simulation::SimulatedDisk;
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+
+    #[test]
+    fn an_unreadable_block_is_restored_also_if_it_is_the_partial_last_one() {
+        let (directory, path) = (Path::new("/generation"), Path::new("/generation/table"));
+        let contents = Vec::from_iter((0..2 * BLOCK_BYTES + 100).map(|index| (index % 251) as u8));
+        for offset in [BLOCK_BYTES, 2 * BLOCK_BYTES] {
+            let disk = SimulatedDisk::default();
+            disk.create_directory(directory).unwrap();
+            disk.write_file_atomically(path, &contents).unwrap();
+            let table =
+                TableFile { id: 0, path: path.to_owned().into(), checksum: xxh3_128(&contents) };
+            let parity = Parity::compute(&disk, directory, &table).unwrap();
+            disk.fail_reads(path, offset as u64, u64::MAX).unwrap();
+            assert!(parity.restore_blocks(&disk, directory).unwrap(), "offset {offset}");
+            assert!(disk.read_file(path).unwrap().unwrap() == contents, "offset {offset}");
+        }
+    }
+}

@@ -36,17 +36,17 @@ impl HistoryFile {
         }
     }
 
-    /// Returns `stored`, which is from a log without entries after the state at `flushed_id`, unless that
-    /// log has lost the change to a later history, in which that state was flushed.
+    /// Returns `stored`, which is from a log that ends at `last_id`, unless that log has lost the change to
+    /// a later history, to which that entry belongs. The log must have no entry of `stored` after that change.
     pub fn select_later_history(
         &self,
         stored: StoredHistory,
-        flushed_id: Option<LogId>,
+        last_id: Option<LogId>,
     ) -> Result<StoredHistory, StorageError> {
         let history = self.read_history()?;
         let is_later = ![stored.history.get_id(), History::default().get_id()]
             .contains(&history.get_id())
-            && (stored.history.get_base_log_id()..flushed_id).contains(&history.get_base_log_id());
+            && (stored.history.get_base_log_id()..last_id).contains(&history.get_base_log_id());
         Ok(if is_later { StoredHistory { history, ..StoredHistory::default() } } else { stored })
     }
 

@@ -333,6 +333,25 @@ fn a_replica_whose_log_is_truncated_before_it_joined_its_history_catches_up() {
 }
 
 #[test]
+fn a_replica_whose_log_has_lost_only_the_records_of_its_history_catches_up() {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    let machine = cluster.machines[1];
+    cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+    cluster.simulation.restart_process(machine);
+    (0..3).for_each(|_| cluster.assert_converged(&[0, 1, 2]));
+    cluster.simulation.fail_machine(machine, Failure::ProcessCrash);
+    let disk = cluster.get_disk(1);
+    let [history, segment] =
+        ["data/history", FIRST_SEGMENT].map(|path| disk.read_file(path.as_ref()).unwrap().unwrap());
+    // The id follows the length of the list of ancestors.
+    let offsets = (0..segment.len()).filter(|at| segment[*at..].starts_with(&history[4..12]));
+    let corrupt = |offset| disk.corrupt_byte(FIRST_SEGMENT.as_ref(), offset as u64).unwrap();
+    assert!(offsets.map(corrupt).count() > 0);
+    cluster.simulation.restart_process(machine);
+    cluster.assert_durable(1);
+}
+
+#[test]
 fn a_replica_that_keeps_only_its_tables_catches_up() {
     for has_installed_snapshot in [false, true] {
         let mut cluster = start_purged_cluster();

@@ -100,7 +100,7 @@ impl SimulatedDisk {
     }
 
     /// Makes the next `failure_count` reads of the block at `offset` fail with `EIO`, unless the whole
-    /// block is overwritten first. A write to a part of it reads it.
+    /// block is overwritten first. A write to a part of it reads it, unless the file ends before it.
     pub fn fail_reads(&self, path: &Path, offset: u64, failure_count: u64) -> io::Result<()> {
         let mut state = self.0.lock();
         let block = (state.resolve_path(path)?, offset as usize / DIRECT_IO_ALIGNMENT_BYTES);
@@ -227,7 +227,7 @@ impl DiskState {
             let start = index * DIRECT_IO_ALIGNMENT_BYTES;
             if is_write
                 && range.start <= start
-                && length.min(start + DIRECT_IO_ALIGNMENT_BYTES) <= range.end
+                && (length <= start || start + DIRECT_IO_ALIGNMENT_BYTES <= range.end)
             {
                 *failure_count = 0;
             } else if *failure_count > 0 {

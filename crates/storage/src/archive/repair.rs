@@ -89,6 +89,10 @@ impl Archive {
             let _tail = self.tail.lock();
             let zeros = vec![0; PAGE_BYTES.min(file.get_length()?.saturating_sub(start) as usize)];
             if file.read_at(start, &mut zeros.clone()).is_err() {
+                // A write of the partial last page would read it too.
+                if zeros.len() < PAGE_BYTES {
+                    file.set_length(start)?;
+                }
                 file.write_at(start, &zeros)?;
             }
         }

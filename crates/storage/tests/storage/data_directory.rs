@@ -44,9 +44,14 @@ fn a_start_rewrites_an_identity_that_is_overwritten_or_has_an_earlier_or_flipped
         "\u{e9}".to_owned() + &"x".repeat(expected.len() - 2),
         format!("format_version=0\n{other_fields}"),
         first_release,
+        expected[..60].to_owned() + &"\0".repeat(expected.len() - 60),
     ] {
         std::fs::write(&path, contents).unwrap();
         DataDirectory::open(&Host::real(), root.path(), IDENTITY).unwrap();
         assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
     }
+    let (fields, checksum) = expected.split_at(expected.find("checksum").unwrap());
+    let other_node = fields.replace("checker-1", "checker-2") + &"\0".repeat(checksum.len());
+    std::fs::write(&path, other_node).unwrap();
+    assert!(DataDirectory::open(&Host::real(), root.path(), IDENTITY).is_err());
 }

@@ -273,6 +273,21 @@ fn an_unreadable_sector_of_the_archive_is_overwritten_with_a_peers_blocks() {
 }
 
 #[test]
+fn an_archive_that_ends_in_an_unreadable_sector_is_damaged_at_a_start() {
+    let disk = SimulatedDisk::default();
+    let mut store = open_simulated_store(&disk);
+    store.append_record(&[7; 20_000]);
+    store.freeze().run();
+    drop(store);
+    let path = Path::new("/data/node/state/generation-0/archive-00000000");
+    disk.fail_reads(path, 20_000, u64::MAX).unwrap();
+    let host = Host::real().with_file_system(Arc::new(disk.clone()));
+    let directory = DataDirectory::open(&host, "/data/node", IDENTITY).unwrap();
+    assert!(Store::open_or_substitute(&directory, || Ok(false)).unwrap().1.is_some());
+    assert!(host.get_file_system().get_status(path).unwrap().length > 20_000);
+}
+
+#[test]
 fn unreadable_metadata_does_not_prevent_a_start() {
     let disk = SimulatedDisk::default();
     let store = open_simulated_store(&disk);
