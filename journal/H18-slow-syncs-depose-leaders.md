@@ -8,4 +8,4 @@
 
 **Cost,** not measured: a system call and a worker's wake-up for each small batch.
 
-**Test.** Only that script, which needs a real journal and is not in CI. It then counted 0, in one run.
+**Tests.** That script needs a real journal and is not in CI. It then counted 0, in one run. `a_kernel_worker_starts_even_a_write_that_would_not_block` fails without the flag.

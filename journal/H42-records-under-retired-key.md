@@ -6,4 +6,4 @@
 
 **Fix.** `operator publish` signs such records again, and is a step of the upgrade, which the script now takes. Accepting them from an aggregator replica would have reopened S1.
 
-**Test.** That script, which needs the executables of 0.1.0.
+**Tests.** That script, which needs the executables of 0.1.0, and `publishing_signs_the_records_of_a_retired_operator_key_again`, which fails without the fix.

@@ -13,6 +13,9 @@ read, the S3 client asks for the object's size.
 **Still open.** An altered page before the last is found only by chance, or by a read. A sweep starts at a random object after each restart.
 Neither gives a wrong answer, because every read is verified. A sweep of whole objects would download all history three times a week.
 
+That does not outlast the last good copy. On the executables, one bit in the middle of a stored object was flipped after a backup. A backup with that base succeeded,
+and still verified after the base was deleted. One without a base exited 8 and named the object. So every complete backup has an intact copy, and the first that cannot get one says so.
+
 **Restores** checked only the first page of an object that the store had. Each restored replica now downloads all of it
 (`a_restore_reports_an_object_that_is_altered_after_its_first_page`).
 

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 
 use buttonwood_audit::export_chain;
 use buttonwood_client::{ErrorCode, generate_transfer_id};
+use buttonwood_deployment::files::NODE_RECORDS;
+use buttonwood_deployment::layout;
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, GroupId, NodeId, Output};
 
 use crate::harness::{TOKEN, run};
@@ -143,4 +145,21 @@ async fn rotations_keep_old_exits_claimable_audits_passing_and_nodes_restartable
             .run(&format!("audit after.export --network {}", client.get_network_id()))
             .expect_json();
     }
+}
+
+/// Release 0.1.0 left the records under the retired key.
+#[test]
+fn publishing_signs_the_records_of_a_retired_operator_key_again() {
+    let hosts = Hosts::start();
+    let old_records = hosts.open_deployment().list_records();
+    hosts.run_operator("rotate-key operator").expect_json();
+    let deployment = hosts.open_deployment();
+    let (expected, mut records) = (deployment.list_records(), old_records);
+    let index = records.iter().position(|signed| signed.record.node == NodeId::Operator).unwrap();
+    records[index] = expected[index].clone();
+    assert_ne!(records, expected);
+    let bytes = NODE_RECORDS.encode(deployment.get_network_id(), &records);
+    fs::write(deployment.get_root().join(layout::NODE_RECORDS_FILE), bytes).unwrap();
+    hosts.run_operator("publish").expect_json();
+    assert_eq!(hosts.open_deployment().list_records(), expected);
 }
