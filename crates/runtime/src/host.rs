@@ -78,6 +78,10 @@ pub trait Platform: Send + Sync {
     fn has_hash_collisions(&self) -> bool {
         false
     }
+    /// Returns whether the next epoch is stored as under overload, which a simulation never reaches.
+    fn draw_uncompacted_epoch(&self) -> bool {
+        false
+    }
     fn fill_random(&self, bytes: &mut [u8]);
     /// Runs `work` without blocking the caller's thread, and propagates its panic.
     fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;

@@ -11,12 +11,14 @@ use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, SubmitClaim,
     SubmitOperations,
 };
+use buttonwood_messages::recovery::AcceptLoss;
 use buttonwood_messages::{ApiError, Call as ServiceCall, ErrorCode};
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Address, ChainId, ClaimBundle, ClaimReceipt, GroupId, Operation, OperationReceipt,
-    RegistryChange, RegistryUpdate, RegistryVersion, SignedNodeRecord, SignedOperation, TransferId,
+    PublicKey, RegistryChange, RegistryUpdate, RegistryVersion, SignedNodeRecord, SignedOperation,
+    TransferId,
 };
 use buttonwood_runtime::Backoff;
 use buttonwood_transport::testing::list_replicas;
@@ -218,9 +220,19 @@ impl Client {
 
     /// Signs `change` as the operator, and retries until the aggregator has applied it.
     pub async fn update_registry(&self, version: RegistryVersion, change: RegistryChange) {
-        let update =
-            RegistryUpdate::sign(version, change, self.network.id, &derive_key("operator", 0));
+        let update = self.sign_update(version, change);
         self.call_aggregator(UpdateRegistry { update }).await;
+    }
+
+    /// Accepts a restored aggregator's loss, as the registry's first change, and installs `key`.
+    pub async fn accept_loss(&self, key: PublicKey) {
+        let change = RegistryChange::RotateAggregatorKey { key };
+        let update = self.sign_update(RegistryVersion(1), change);
+        self.call_aggregator(AcceptLoss { update }).await;
+    }
+
+    fn sign_update(&self, version: RegistryVersion, change: RegistryChange) -> RegistryUpdate {
+        RegistryUpdate::sign(version, change, self.network.id, &derive_key("operator", 0))
     }
 
     /// Records the network's status, if `target` answers. A replica answers only as leader.

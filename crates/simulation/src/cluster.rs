@@ -32,7 +32,7 @@ pub(crate) const GATEWAYS: [NodeId; 2] = [NodeId::Gateway(2), NodeId::Gateway(3)
 /// While a command runs, its new nodes are started at this interval.
 const INSTALLATION_INTERVAL_MS: u64 = 200;
 /// The simulated time within which a healthy network finishes any task.
-const TASK_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const TASK_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Job = Box<dyn FnOnce(Client) -> BoxFuture<'static, ()> + Send>;
 

@@ -30,6 +30,8 @@ pub struct Configuration {
     pub has_bursts: bool,
     /// Whether the nodes share hosts whose supervisors follow a controller. Otherwise each has its own.
     pub has_controller: bool,
+    /// Whether the network is recovered from a backup before the other faults. Not with `has_controller`.
+    pub has_recovery: bool,
     pub has_object_store: bool,
     /// How long the workload runs before the first fault, so that the chains have old history.
     pub warm_up_duration: Duration,
@@ -61,6 +63,7 @@ impl Configuration {
             first_position: Position(0),
             has_bursts: false,
             has_controller: false,
+            has_recovery: false,
             has_object_store: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,
@@ -105,6 +108,7 @@ impl Configuration {
                 sync_ms: 0..=choose(random, &[1, 5, 30]),
                 is_supervised: !seed.is_multiple_of(4),
                 has_hash_collisions: seed % 5 == 1,
+                has_uncompacted_epochs: seed % 7 < 2,
                 ..SimulationSettings::default()
             },
             chains: (0..choose(random, &[2, 2, 3])).map(|_| draw_chain_settings(random)).collect(),
@@ -123,6 +127,7 @@ impl Configuration {
             first_position: Position(choose(random, &[0, 0, u64::from(u32::MAX) - 20])),
             has_bursts,
             has_controller: false,
+            has_recovery: false,
             has_object_store: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,

@@ -1,16 +1,20 @@
 //! What the checks judge: every answer that a client received, and the network's final state.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
-use buttonwood_messages::health::NetworkProblemKind;
+use buttonwood_messages::health::{NetworkProblem, NetworkProblemKind};
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     Certificate, CertifiedEpoch, ChainGenesis, ChainId, Checkpoint, ClaimReceipt, Genesis, Height,
     NodeId, OperationReceipt, RegistryEntry, SignedOperation,
 };
-use buttonwood_runtime::simulation::get_running_process;
+use buttonwood_runtime::simulation::{MachineId, get_running_process};
+
+/// The interval between idle checkpoints, and a commit.
+const MAX_CUT_AGE_MS: u64 = 1_500;
 
 /// When a call was sent. Every call and checkpoint read with an index below these counts precedes
 /// it in real time.
@@ -40,6 +44,7 @@ pub struct CheckpointRead {
     /// By chain id: the certified height.
     pub heights: Vec<Height>,
     pub reports_time_lag: bool,
+    pub reports_stopped_checkpoints: bool,
 }
 
 #[derive(Default)]
@@ -69,12 +74,36 @@ impl History {
         self.calls.push(Call { chain, start, answered_at_ms: get_elapsed_ms(), request, result });
     }
 
+    /// Treats the calls that were answered after `cut` as unanswered, because a recovery has discarded
+    /// their history. A backup's cut is its last checkpoint, so the same goes for a `COMMITTED` status
+    /// from less than [`MAX_CUT_AGE_MS`] earlier.
+    pub fn discard_answers_after(&mut self, cut: CallStart) {
+        use buttonwood_messages::chain::{ExitStatus, OperationStatus};
+        self.checkpoints.truncate(cut.checkpoint_count);
+        for (index, call) in self.calls.iter_mut().enumerate() {
+            let is_recent_commit = call.answered_at_ms + MAX_CUT_AGE_MS > cut.elapsed_ms
+                && matches!(
+                    call.result,
+                    Ok(ChainReply::GetOperation(OperationStatus::Committed { .. })
+                        | ChainReply::GetExitStatus(ExitStatus::Committed { .. }))
+                );
+            if index >= cut.call_count || is_recent_commit {
+                call.start.checkpoint_count = call.start.checkpoint_count.min(cut.checkpoint_count);
+                call.result = Err(ApiError::new(ErrorCode::Unavailable, "discarded by a recovery"));
+            }
+        }
+    }
+
     pub fn record_network_status(&mut self, start: CallStart, status: &NetworkStatus) {
         self.checkpoints.push(CheckpointRead {
             start,
             answered_at_ms: get_elapsed_ms(),
             checkpoint: status.checkpoint.checkpoint,
             heights: status.chains.iter().map(|chain| chain.header.height).collect(),
+            reports_stopped_checkpoints: status
+                .problems
+                .iter()
+                .any(NetworkProblem::stops_checkpoints),
             reports_time_lag: status
                 .problems
                 .iter()
@@ -97,12 +126,31 @@ pub struct Outcome {
     pub elections: Vec<(NodeId, u64, u64)>,
     /// The message of each chain replica that halted.
     pub halts: Vec<String>,
-    /// Whether checkpoint time must follow the true time: at most one of the aggregator's clocks was
-    /// wrong, and no process was suspended for long.
-    pub has_accurate_time: bool,
-    /// Whether one of those clocks was wrong in a run with an outage. A leader that then has only that
-    /// clock and one other cannot tell the time, and has to report its lag.
-    pub may_time_lag: bool,
+    /// `None` if a test has moved the clocks itself, which turns off the checks of time.
+    pub clock_faults: Option<ClockFaults>,
+}
+
+/// What a run did to the clocks of the aggregator's machines.
+#[derive(Clone, Debug, Default)]
+pub struct ClockFaults {
+    /// The successive offsets of each wall clock that was set.
+    pub offsets_ms: BTreeMap<MachineId, Vec<i64>>,
+    /// The total time that monotonic clocks have not counted.
+    pub suspension_ms: u64,
+    /// Whether the aggregator was stopped or suspended for long enough that it may report a lag.
+    pub has_outage: bool,
+    /// Whether all running replicas were suspended together.
+    pub has_suspended_group: bool,
+}
+
+impl ClockFaults {
+    /// Returns how far the clocks can have moved time back and ahead. One wrong clock is outvoted.
+    pub fn compute_max_errors_ms(&self) -> (u64, u64) {
+        let offsets_ms = self.offsets_ms.values().flatten().filter(|_| self.offsets_ms.len() > 1);
+        let find_extreme = |select| offsets_ms.clone().copied().fold(0i64, select).unsigned_abs();
+        let [behind_ms, ahead_ms] = [i64::min as fn(i64, i64) -> i64, i64::max].map(find_extreme);
+        (behind_ms, ahead_ms)
+    }
 }
 
 impl Call {

@@ -5,6 +5,7 @@
 //! faults, heals the cluster, waits until everything has settled, and applies the [`checks`] to the
 //! [`Outcome`]. A seed and a commit replay a run exactly. A failed run panics.
 
+mod backup;
 pub mod checks;
 mod client;
 mod cluster;
@@ -18,21 +19,24 @@ mod network;
 mod node;
 mod observer;
 mod operator;
+mod recovery;
 mod run;
 mod settlement;
+mod undecided_expiry;
 mod workload;
 
 pub use client::{Client, Target};
 pub use cluster::{Cluster, Task};
 pub use configuration::Configuration;
 pub use faults::forge_checkpoint;
-pub use history::{Call, CallStart, CheckpointRead, Outcome};
+pub use history::{Call, CallStart, CheckpointRead, ClockFaults, Outcome};
 pub use hosts::{Command, HOST_NAMES};
 pub use network::get_token;
 pub use observer::Counters;
 pub use operator::OperatorCommand;
 pub use run::{Report, run_seed};
 pub use settlement::settle_transfers;
+pub use undecided_expiry::resolve_undecided_expiries;
 pub use workload::Workload;
 
 /// The same sequence on every platform and in every release of `rand`.

@@ -33,12 +33,16 @@ struct Arguments {
     /// Runs the nodes on shared hosts with a controller, and injects faults of hosts and placement.
     #[arg(long)]
     placement: bool,
+    /// Recovers the network from a backup before the other faults.
+    #[arg(long, conflicts_with = "placement")]
+    recovery: bool,
 }
 
 fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
     let configuration = Configuration {
         log_level: arguments.log_level,
         has_controller: arguments.placement,
+        has_recovery: arguments.recovery,
         ..Configuration::draw(seed)
     };
     if arguments.log_level.is_some() {
@@ -93,7 +97,11 @@ fn main() -> ExitCode {
                 Err(message) => {
                     failure_count += 1;
                     println!("seed {seed} failed: {}", message.replace('\n', " "));
-                    let mode = if arguments.placement { " --placement" } else { "" };
+                    let mode = match (arguments.placement, arguments.recovery) {
+                        (true, _) => " --placement",
+                        (_, true) => " --recovery",
+                        _ => "",
+                    };
                     println!("  replay: {COMMAND} --seed {seed}{mode} --log-level info");
                 }
             }

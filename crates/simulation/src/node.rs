@@ -28,7 +28,7 @@ pub(crate) struct NodeProgram {
 }
 
 impl NodeProgram {
-    fn load_node(&self) -> LoadedNode {
+    pub fn load_node(&self) -> LoadedNode {
         let node = LoadedNode::load_with_state(&self.config_path, Some(STATE_DIRECTORY.into()));
         node.unwrap_or_else(|error| panic!("cannot start: {error}"))
     }

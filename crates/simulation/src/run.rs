@@ -8,7 +8,9 @@ use buttonwood_protocol::encode;
 use crate::checks::list_violations;
 use crate::faults::FaultInjector;
 use crate::hosts::inject_host_faults;
-use crate::{Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
+use crate::recovery::lose_and_recover_history;
+use crate::undecided_expiry::resolve_undecided_expiries;
+use crate::{ClockFaults, Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
 
 const FAULT_DURATION: Duration = Duration::from_secs(15);
 
@@ -26,24 +28,28 @@ pub struct Report {
 pub fn run_seed(configuration: Configuration) -> Report {
     let warm_up_duration = configuration.warm_up_duration;
     let mut cluster = Cluster::start(configuration);
+    let mut aggregator_key = None;
+    if cluster.network.configuration.has_recovery {
+        aggregator_key = Some(lose_and_recover_history(&mut cluster));
+        // A later fault could deliver the exits that the recovery has skipped.
+        check_cluster(&mut cluster, ClockFaults::default());
+    }
     let workload = Workload::start(&cluster);
     if !warm_up_duration.is_zero() {
         cluster.simulation.run_for(warm_up_duration);
     }
-    let (mut has_accurate_time, mut may_time_lag) = (true, false);
+    let mut clock_faults = ClockFaults::default();
     if cluster.network.configuration.has_controller {
         inject_host_faults(&mut cluster);
     } else {
-        let mut injector = FaultInjector::new(&mut cluster);
+        let mut injector = FaultInjector::new(&mut cluster, aggregator_key);
         injector.inject_faults(FAULT_DURATION);
         workload.stop();
-        (has_accurate_time, may_time_lag) = (injector.has_accurate_time(), injector.may_time_lag());
-        injector.heal_cluster();
+        clock_faults = injector.heal_cluster();
+        resolve_undecided_expiries(&mut cluster, &workload, &clock_faults);
     }
     workload.finish(&mut cluster);
-    let outcome = Outcome { has_accurate_time, may_time_lag, ..settle_transfers(&mut cluster) };
-    let violations = Vec::from_iter(list_violations(&outcome).iter().map(ToString::to_string));
-    assert!(violations.is_empty(), "{}", violations.join("; "));
+    let outcome = check_cluster(&mut cluster, clock_faults);
 
     let mut hasher = DefaultHasher::new();
     cluster.simulation.get_trace_hash().hash(&mut hasher);
@@ -56,6 +62,13 @@ pub fn run_seed(configuration: Configuration) -> Report {
         counters.add_count(format!("run: objects of {owner}"), 1);
     }
     Report { trace_hash: hasher.finish(), counters }
+}
+
+fn check_cluster(cluster: &mut Cluster, clock_faults: ClockFaults) -> Outcome {
+    let outcome = Outcome { clock_faults: Some(clock_faults), ..settle_transfers(cluster) };
+    let violations = Vec::from_iter(list_violations(&outcome).iter().map(ToString::to_string));
+    assert!(violations.is_empty(), "{}", violations.join("; "));
+    outcome
 }
 
 fn count_outcome(outcome: &Outcome, counters: &mut Counters) {

@@ -8,6 +8,7 @@ use buttonwood_messages::aggregator::GetRegistry;
 use buttonwood_messages::chain::{
     GetBalances, GetCertificate, GetClaimProof, GetReplicaStatus, ReadEpochs,
 };
+use buttonwood_messages::recovery::HISTORY_LEASE_DURATION;
 use buttonwood_protocol::{
     CertifiedEpoch, ChainId, ClaimMode, Exit, GroupId, Height, REPLICA_COUNT, Registry,
     RegistryVersion,
@@ -15,7 +16,7 @@ use buttonwood_protocol::{
 use buttonwood_replication::get_replica_status;
 use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::checks::{find_exit_epoch, list_credits, list_exits};
 use crate::{Client, Cluster, Outcome, Target};
@@ -74,8 +75,7 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
         epochs,
         elections: elections.collect(),
         halts: cluster.list_halts(),
-        has_accurate_time: false,
-        may_time_lag: false,
+        clock_faults: None,
     }
 }
 
@@ -117,21 +117,23 @@ async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
     for entry in client.call_aggregator(GetRegistry { after: RegistryVersion(0) }).await {
         registry.apply_entry(entry).expect("the aggregator's registry is valid");
     }
+    let lease_end = Instant::now() + HISTORY_LEASE_DURATION;
     for (chain, epochs) in (0..).map(ChainId).zip(epochs) {
         let latest = client.retry_call(chain, GetCertificate { height: None }).await;
         let height = latest.expect("the latest certificate can be read").header.height;
         while (epochs.len() as u64) < height.0 {
             let from_height = Height(epochs.len() as u64 + 1);
+            let may_miss_rotation = Instant::now() <= lease_end;
             let page = client.retry_call(chain, ReadEpochs { from_height, max_count: u32::MAX });
             let page = page.await.expect("certified epochs can be read");
-            // An idle chain learns of a key rotation with its next epoch. The SDKs also retry until then.
+            // A sequencer learns of a key rotation before it renews its lease. A later page must pass the audit.
             let lacks_proof = |CertifiedEpoch { certificate, .. }: &CertifiedEpoch| {
                 certificate.inclusion.retirement_proof.is_empty()
                     && registry
                         .is_checkpoint_key_retired(certificate.inclusion.get_checkpoint().sequence)
                     && certificate.verify(&registry, &Default::default()).is_err()
             };
-            match page.iter().any(lacks_proof) {
+            match may_miss_rotation && page.iter().any(lacks_proof) {
                 true => sleep(POLL_INTERVAL).await,
                 false => epochs.extend(page),
             }

@@ -249,10 +249,11 @@ impl Sequencer {
     }
 
     /// Also returns when the epoch's first operation was received.
-    async fn prepare_epoch(&self, proposal: Box<Proposal>) -> (PreparedEpoch, Option<Instant>) {
+    async fn prepare_epoch(&self, mut proposal: Box<Proposal>) -> (PreparedEpoch, Option<Instant>) {
         let (cost, received_at) =
             (proposal.estimate_cost(), proposal.draft.content.first_received_at);
         let host = self.chain.context.get_host();
+        proposal.skips_block |= host.get_platform().draw_uncompacted_epoch();
         (host.run_computation(cost, move || proposal.prepare_epoch()).await, received_at)
     }
 

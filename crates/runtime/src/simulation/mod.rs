@@ -51,6 +51,8 @@ pub struct SimulationSettings {
     pub is_supervised: bool,
     /// Whether most transfer ids share their fingerprint with others.
     pub has_hash_collisions: bool,
+    /// Whether a quarter of the epochs are stored as an overloaded sequencer stores them.
+    pub has_uncompacted_epochs: bool,
 }
 
 impl Default for SimulationSettings {
@@ -63,6 +65,7 @@ impl Default for SimulationSettings {
             start_unix_time_ms: 1_800_000_000_000,
             is_supervised: false,
             has_hash_collisions: false,
+            has_uncompacted_epochs: false,
         }
     }
 }

@@ -82,6 +82,11 @@ impl Platform for Arc<ProcessContext> {
         self.settings.lock().has_hash_collisions
     }
 
+    fn draw_uncompacted_epoch(&self) -> bool {
+        let is_enabled = self.settings.lock().has_uncompacted_epochs;
+        is_enabled && self.use_random(|random| random.random_ratio(1, 4))
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         self.use_random(|random| random.fill(bytes));
     }

@@ -1,6 +1,7 @@
 //! Every final error has a cause, and every receipt and proof verifies.
 
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
+use buttonwood_messages::recovery::HISTORY_LEASE_DURATION;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     Action, ChainId, CheckpointCache, Height, Registry, RegistryChange, SignedOperation,
@@ -10,6 +11,9 @@ use buttonwood_protocol::{
 use super::model::{get_operation_key, list_debits};
 use super::{Model, Verdict, check_calls, ensure};
 use crate::Call;
+
+/// A sequencer learns of a rotation before it renews its lease.
+const MAX_ROTATION_DELAY_MS: u64 = HISTORY_LEASE_DURATION.as_millis() as u64;
 
 /// Only the ledger may refuse a well-formed request for good, and only on a state that existed.
 pub(super) fn check_errors(model: &Model) -> Verdict {
@@ -96,7 +100,8 @@ fn is_mint_of_unknown_token(model: &Model, signed: &SignedOperation, height: Hei
 }
 
 /// An answer that predates a key rotation has no retirement proof, so the registry from before the
-/// rotation counts too, unless the chain had shown a later version before `call` was sent.
+/// rotation counts too, unless the chain had shown a later version before `call` was sent, or the
+/// aggregator had more than [`MAX_ROTATION_DELAY_MS`] before.
 fn verify_answer<T, E: ToString>(
     model: &Model,
     call: &Call,
@@ -109,6 +114,12 @@ fn verify_answer<T, E: ToString>(
             .flat_map(Call::list_certificates);
         let known_version =
             certificates.map(|certificate| certificate.header.registry_version).max();
+        let reads = model.outcome.checkpoints.iter();
+        let published_version = reads
+            .filter(|read| read.answered_at_ms + MAX_ROTATION_DELAY_MS < call.start.elapsed_ms)
+            .map(|read| read.checkpoint.registry_version)
+            .max();
+        let known_version = known_version.max(published_version);
         let registries = model.registries_before_rotations.iter();
         let mut registries =
             registries.filter(|registry| Some(registry.get_version()) >= known_version);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_replication::{ReplicaStatus, ReplicationSettings, Role, get_replica_status};
-use buttonwood_runtime::FileSystem;
-use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
+use buttonwood_runtime::simulation::{Failure, MachineId, SimulatedDisk};
+use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, FileSystem};
 use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
 use rand::RngExt;
@@ -38,6 +38,10 @@ pub(super) struct Corruption {
 
 fn read_byte(disk: &SimulatedDisk, path: &Path, offset: u64) -> Option<u8> {
     disk.read_file(path).ok()??.get(offset as usize).copied()
+}
+
+fn list_log_segments(disk: &SimulatedDisk) -> Vec<(PathBuf, u64)> {
+    disk.list_files(&Path::new(DATA_DIRECTORY).join("log")).unwrap_or_default()
 }
 
 impl FaultInjector<'_> {
@@ -75,8 +79,7 @@ impl FaultInjector<'_> {
 
     /// Inverts bytes outside the Raft log, or deletes the tables. Each group has one disk that does so during a run.
     pub(super) fn corrupt_stored_data(&mut self) {
-        // Until a lost disk is recovered, this disk may have the only copy of a committed entry.
-        let Some(group) = self.draw_intact_group() else { return };
+        let group = self.draw_group();
         let replicas = list_replicas(group);
         let node = replicas[self.cluster.network.configuration.seed as usize % replicas.len()];
         let machine = self.cluster.get_machine(node);
@@ -101,9 +104,38 @@ impl FaultInjector<'_> {
             }
         }
         self.allow_panics(machine, &[CORRUPTION_MESSAGE]);
+        if !self.is_intact(group) {
+            self.record_fault("corrupt stored byte: while the group recovers a disk");
+            if self.lost_disks.get(&group).is_some_and(|(lost, _)| self.may_hold_last_copy(*lost)) {
+                self.last_copies.extend(self.lost_disks.remove_entry(&group));
+            }
+        }
         if has_lost_tables {
             self.record_fault("start without tables");
             self.restart_machine(machine);
+        }
+    }
+
+    /// A whole group loses power, and each log segment's last block, if unused, cannot be read. That damages
+    /// no record, so it counts as no lost disk.
+    pub(super) fn fail_unused_log_blocks(&mut self) {
+        let (group, lacks_direct_io) = (self.draw_group(), self.random.random_bool(0.5));
+        self.cluster.log_action(format_args!("  on {group}"));
+        for machine in self.cluster.list_machines(&list_replicas(group)) {
+            self.cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+            let disk = self.cluster.simulation.get_disk(machine);
+            for (path, _) in list_log_segments(disk) {
+                let bytes = disk.read_file(&path).ok().flatten().unwrap_or_default();
+                let offset = bytes.len().saturating_sub(DIRECT_IO_ALIGNMENT_BYTES);
+                // The last record may end with zeros.
+                let unused = &bytes[offset.saturating_sub(DIRECT_IO_ALIGNMENT_BYTES)..];
+                if offset > 0 && unused.iter().all(|byte| *byte == 0) {
+                    disk.fail_reads(&path, offset as u64, u64::MAX).expect("the segment exists");
+                }
+            }
+            if lacks_direct_io {
+                disk.disable_direct_io();
+            }
         }
     }
 
@@ -258,11 +290,7 @@ impl FaultInjector<'_> {
                 })
             {
                 self.record_fault("disk loss: undone for the last copy of an entry");
-                self.cluster.simulation.replace_disk(self.cluster.get_machine(node), &disk);
-                // A leader that is sending a snapshot does not notice that the follower's log has grown.
-                for machine in self.cluster.list_machines(&list_replicas(group)) {
-                    self.restart_machine(machine);
-                }
+                self.install_disk(self.cluster.get_machine(node), disk);
             }
         }
     }
@@ -273,7 +301,10 @@ impl FaultInjector<'_> {
         let group = node.get_group().expect("the node is a replica");
         if self.may_hold_last_copy(node) && !self.is_rebuild_independent_of(node) {
             self.record_fault("disk loss beside a corrupt peer");
+            self.lost_disks.remove(&group);
             self.last_copies.insert(group, (node, self.copy_disk(node)));
+        } else {
+            self.lost_disks.insert(group, (node, self.copy_disk(node)));
         }
         let machine = self.cluster.get_machine(node);
         let backup = backup.or_else(|| Some(choose(&mut self.random, self.backups.get(&node)?)));
@@ -336,9 +367,12 @@ impl FaultInjector<'_> {
     /// Returns a copy of the disk of `node`, with one byte of a log segment's records inverted.
     fn corrupt_log(&mut self, node: NodeId) -> SimulatedDisk {
         let disk = self.copy_disk(node);
-        let segments = disk.list_files(&Path::new(DATA_DIRECTORY).join("log")).unwrap_or_default();
+        let segments = list_log_segments(&disk);
         if !segments.is_empty() {
-            let (path, _) = choose(&mut self.random, &segments);
+            let (path, length) = choose(&mut self.random, &segments);
+            for offset in (0..length).step_by(DIRECT_IO_ALIGNMENT_BYTES) {
+                disk.fail_reads(&path, offset, 0).expect("the segment exists");
+            }
             let bytes = disk.read_file(&path).ok().flatten().expect("the segment exists");
             let last_offset = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) as u64;
             let offset = self.random.random_range(0..=last_offset);

@@ -1,5 +1,6 @@
 //! Draws faults from the seed, within the fault model, and undoes each after a random time.
 
+mod clocks;
 mod delays;
 mod disks;
 mod forgery;
@@ -12,7 +13,7 @@ mod sick_leaders;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_protocol::{GroupId, NodeId, SecretKey};
 use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
@@ -22,7 +23,7 @@ pub use self::forgery::forge_checkpoint;
 use self::operator::OperatorState;
 use self::partitions::Links;
 use crate::configuration::choose;
-use crate::{Cluster, Random, Task};
+use crate::{ClockFaults, Cluster, Random, Task};
 
 /// The longest wait for an election or a gate in the middle of a compound fault.
 const STEP_TIMEOUT_MS: u64 = 4_000;
@@ -43,6 +44,8 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("leader without the hub", 1, |injector| injector.isolate_leader_from_hub()),
     ("crash beside a lost replica", 2, |injector| injector.crash_beside_lost_replica()),
     ("wrong clock", 1, |injector| injector.skew_clock()),
+    ("clocks seconds apart", 1, |injector| injector.spread_aggregator_clocks()),
+    ("suspended aggregator", 1, |injector| injector.suspend_aggregator()),
     ("isolation", 3, |injector| injector.isolate_server()),
     ("stale leader with a client", 2, |injector| injector.isolate_leader_from_peers()),
     ("random partition", 2, |injector| injector.partition_randomly()),
@@ -51,6 +54,7 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("full disk", 2, |injector| injector.fill_disk()),
     ("slow syncs in a group", 2, |injector| injector.delay_syncs()),
     ("corrupt stored byte", 3, |injector| injector.corrupt_stored_data()),
+    ("unreadable unused log blocks", 1, |injector| injector.fail_unused_log_blocks()),
     ("disk loss", 3, |injector| injector.lose_any_disk()),
     ("disk loss beside a lagging peer", 2, |injector| injector.lose_acknowledged_entries()),
     ("disk loss beside a stale leader", 2, |injector| injector.lose_vote()),
@@ -81,16 +85,21 @@ pub(crate) struct FaultInjector<'a> {
     /// For each group that has lost a disk, the task that ends when that replica has caught up.
     recoveries: BTreeMap<GroupId, Task<()>>,
     corruptions: Vec<Corruption>,
+    /// Each group's last lost disk, unless it is in `last_copies`.
+    lost_disks: BTreeMap<GroupId, (NodeId, SimulatedDisk)>,
     /// Each group's last lost disk that may have had the only intact copy of an entry.
     last_copies: BTreeMap<GroupId, (NodeId, SimulatedDisk)>,
     operator: OperatorState,
-    skewed_aggregator_machines: BTreeSet<MachineId>,
+    clock_faults: ClockFaults,
     /// How much longer faults are injected, for the outages during which nothing ran.
     outage_duration: Duration,
 }
 
 impl<'a> FaultInjector<'a> {
-    pub fn new(cluster: &'a mut Cluster) -> Self {
+    /// `aggregator_key` is `None` while the key of the genesis is current.
+    pub fn new(cluster: &'a mut Cluster, aggregator_key: Option<SecretKey>) -> Self {
+        let mut operator = OperatorState::default();
+        operator.aggregator_key = aggregator_key;
         Self {
             random: Random::seed_from_u64(cluster.simulation.draw_random(0..=u64::MAX)),
             cluster,
@@ -102,9 +111,10 @@ impl<'a> FaultInjector<'a> {
             backups: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             corruptions: Vec::new(),
+            lost_disks: BTreeMap::new(),
             last_copies: BTreeMap::new(),
-            operator: OperatorState::default(),
-            skewed_aggregator_machines: BTreeSet::new(),
+            operator,
+            clock_faults: ClockFaults::default(),
             outage_duration: Duration::ZERO,
         }
     }
@@ -130,18 +140,8 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// As [`crate::Outcome::has_accurate_time`].
-    pub fn has_accurate_time(&self) -> bool {
-        self.skewed_aggregator_machines.len() <= 1
-    }
-
-    /// As [`crate::Outcome::may_time_lag`].
-    pub fn may_time_lag(&self) -> bool {
-        !self.skewed_aggregator_machines.is_empty() && !self.outage_duration.is_zero()
-    }
-
     /// Undoes every fault. Replaced incarnations that are still running are left running.
-    pub fn heal_cluster(mut self) {
+    pub fn heal_cluster(mut self) -> ClockFaults {
         self.cluster.log_action(format_args!("healing"));
         self.undo_faults();
         self.return_last_copies();
@@ -150,6 +150,7 @@ impl<'a> FaultInjector<'a> {
         for (group, task) in self.recoveries {
             self.cluster.wait_for_task(&format!("recovering a lost disk of {group}"), task);
         }
+        self.clock_faults
     }
 
     fn undo_faults(&mut self) {

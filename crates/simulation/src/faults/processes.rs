@@ -13,7 +13,6 @@ use super::{FaultInjector, STEP_TIMEOUT_MS};
 use crate::cluster::CLIENTS;
 use crate::configuration::choose;
 
-const MAX_CLOCK_OFFSET_MS: i64 = 12 * 3_600_000;
 const OUTAGE_SECONDS: RangeInclusive<u64> = 30..=180;
 /// About the disk operations of one flush or snapshot.
 const MAX_OPERATIONS_BEFORE_CRASH: u64 = 24;
@@ -107,6 +106,7 @@ impl FaultInjector<'_> {
         simulation.run_for(duration);
         machines.iter().for_each(|machine| simulation.set_paused(*machine, false));
         self.outage_duration += duration;
+        self.clock_faults.has_outage = true;
     }
 
     fn fail_nodes(&mut self, nodes: &[NodeId], failure: Failure) {
@@ -133,20 +133,14 @@ impl FaultInjector<'_> {
         let peers = self.cluster.list_machines(&list_replicas(group));
         let partition = self.block_links(list_both_directions(vec![machine], peers));
         self.cluster.simulation.set_paused(machine, true);
+        let paused_at = self.get_elapsed();
         self.run_until(STEP_TIMEOUT_MS, |cluster| cluster.find_leader(group).is_some());
         self.run_up_to(2_000);
         self.cluster.log_action(format_args!("resuming {leader}"));
         self.cluster.simulation.resume_from_suspension(machine);
-        self.schedule_undo(move |injector| injector.unblock_links(partition));
-    }
-
-    /// The clock stays wrong.
-    pub(super) fn skew_clock(&mut self) {
-        let machine = self.draw_server();
-        let offset_ms = self.random.random_range(-MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS);
-        self.cluster.simulation.set_clock_offset_ms(machine, offset_ms);
-        if self.cluster.get_record(machine).record.node.get_group() == Some(GroupId::Aggregator) {
-            self.skewed_aggregator_machines.insert(machine);
+        if group == GroupId::Aggregator {
+            self.clock_faults.suspension_ms += (self.get_elapsed() - paused_at).as_millis() as u64;
         }
+        self.schedule_undo(move |injector| injector.unblock_links(partition));
     }
 }

@@ -47,6 +47,10 @@ pub(crate) fn inject_host_faults(cluster: &mut Cluster) {
         let count = controller.count_lines_with(text) as u64;
         cluster.observations.lock().counters.add_count(format!("placement: {text}"), count);
     }
+    if cluster.network.configuration.seed % 2 == 1 {
+        cluster.observations.lock().counters.add_count("fault: bundles copied again", 1);
+        HOST_NAMES.into_iter().for_each(|name| drop(cluster.copy_bundle(name)));
+    }
     // A controller that is restored from the first copy runs while the network settles.
     cluster.start_controller_on(&old_copy);
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use buttonwood_deployment::backup::remove_restore_marker;
 use buttonwood_deployment::{CpuSample, DeploymentError, LoadedNode, NodeRunner};
 use buttonwood_protocol::{NodeId, NodeRecord};
-use buttonwood_replication::{BackupChunk, BackupStream, import_backup};
 use buttonwood_runtime::Host;
 use buttonwood_runtime::simulation::SimulatedDisk;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::backup::{fetch_backup, import_onto_disk};
 use crate::node::STATE_DIRECTORY;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -62,17 +62,9 @@ impl NodeRunner for SimulatedRunner {
         let loaded = LoadedNode::load_for_copy(&config_path, STATE_DIRECTORY.into());
         let loaded = loaded.map_err(|error| error.to_string())?;
         let endpoint = loaded.create_client(Host::real());
-        let (mut stream, mut chunks) =
-            (BackupStream::open(&endpoint, node, None).await?, Vec::new());
-        while chunks.last().and_then(BackupChunk::get_last_index).is_none() {
-            chunks.push(stream.receive_chunk(0).await?);
-        }
+        let chunks = fetch_backup(&endpoint, node).await?;
         endpoint.close().await;
-        let (disk, mut chunks) = (SimulatedDisk::default(), chunks.into_iter());
-        let host = Host::real().with_file_system(Arc::new(disk.clone()));
-        let directory = loaded.open_data_directory(&host).map_err(|error| error.to_string())?;
-        import_backup(&directory, || chunks.next().ok_or_else(|| "no chunk is left".to_owned()))
-            .await?;
+        let (disk, directory) = import_onto_disk(&loaded, chunks).await?;
         remove_restore_marker(&directory).map_err(|error| error.to_string())?;
         drop(directory);
         self.0.lock().new_disks.insert(node, Some(disk));

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, Exit, Height, REPLICA_COUNT, SignedOperation};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -39,22 +40,40 @@ struct Generator {
 
 pub struct Workload {
     is_stopped: Arc<AtomicBool>,
+    cancellation: Arc<Notify>,
     tasks: Vec<Task<()>>,
 }
 
 impl Workload {
     pub fn start(cluster: &Cluster) -> Self {
         let (is_stopped, knowledge) = (Arc::<AtomicBool>::default(), Arc::default());
+        let cancellation = Arc::<Notify>::default();
         let tasks = CLIENTS.map(|node| {
             let (is_stopped, knowledge) = (is_stopped.clone(), Arc::clone(&knowledge));
-            cluster.spawn_task(node, |client| Generator { client, knowledge }.run(is_stopped))
+            let cancellation = cancellation.clone();
+            cluster.spawn_task(node, |client| async move {
+                tokio::select! {
+                    biased;
+                    () = cancellation.notified() => {}
+                    () = Generator { client, knowledge }.run(is_stopped) => {}
+                }
+            })
         });
-        Self { is_stopped, tasks: tasks.into() }
+        Self { is_stopped, cancellation, tasks: tasks.into() }
     }
 
     /// Starts no more requests. Those that have started are still retried.
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.tasks.iter().all(Task::is_finished)
+    }
+
+    /// Stops, and drops the writes that have no final answer.
+    pub(crate) fn cancel_writes(self) {
+        self.cancellation.notify_waiters();
     }
 
     /// Stops, and requires that every operation and claim gets a final answer.

@@ -134,7 +134,8 @@ fn every_check_catches_a_violation_of_its_invariant() {
     let workload = Workload::start(&cluster);
     cluster.simulation.run_for(4 * SECOND);
     workload.finish(&mut cluster);
-    let outcome = Outcome { has_accurate_time: true, ..settle_and_check(&mut cluster) };
+    let outcome =
+        Outcome { clock_faults: Some(Default::default()), ..settle_and_check(&mut cluster) };
     assert!(list_violations(&outcome).is_empty());
     for invariant in list_invariants() {
         let mut altered = outcome.clone();

@@ -6,6 +6,7 @@ use buttonwood_messages::chain::{
     ContinueTransfers, GetCertificate, GetClaimProof, GetOperation, OperationStatus, ReadEpochs,
     ReadTransfers, SubmitClaim, SubmitOperations,
 };
+use buttonwood_messages::recovery::HISTORY_LEASE_DURATION;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     CheckpointCache, ClaimBundle, ClaimMode, GroupId, NodeId, OperationReceipt, Registry,
@@ -300,4 +301,19 @@ fn a_new_subscription_gets_no_page_that_was_pushed_before_a_key_rotation() {
         !page[0].certificate.inclusion.retirement_proof.is_empty()
     });
     assert_eq!(has_retirement_proof, [true, false]);
+}
+
+#[test]
+fn an_idle_chain_that_missed_a_rotation_serves_retirement_proofs_once_its_lease_ends() {
+    let mut cluster = Cluster::start(Configuration::new(21));
+    let bundle = create_bundle(&mut cluster);
+    // This rotation is not published to the nodes.
+    rotate_key(&mut cluster);
+    cluster.simulation.run_for(HISTORY_LEASE_DURATION);
+    let call = GetCertificate { height: Some(bundle.source.height) };
+    let certificate = cluster.run_as_operator("reading a certificate", |client| async move {
+        client.call_chain(SOURCE, Target::Leader, call).await.unwrap()
+    });
+    let registry = build_registry(&settle_and_check(&mut cluster));
+    certificate.verify(&registry, &CheckpointCache::default()).unwrap();
 }

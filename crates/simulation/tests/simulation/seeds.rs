@@ -68,3 +68,22 @@ fn handovers_to_preferred_leaders_keep_every_invariant() {
     }
     assert!(handover_count > 0);
 }
+
+#[test]
+fn recoveries_from_a_backup_keep_every_invariant() {
+    let reports = Vec::from_iter((32..40).map(|seed| {
+        println!("seed {seed}");
+        run_seed(Configuration { has_recovery: true, ..Configuration::draw(seed) })
+    }));
+    for fault in [
+        "a backlog",
+        "clocks that ran ahead",
+        "hosts that return",
+        "two empty disks",
+        "a disk that returns",
+        "raw copies of every disk",
+    ] {
+        let name = format!("fault: recovery with {fault}");
+        assert!(reports.iter().any(|report| report.counters.get_count(&name) > 0), "no {name}");
+    }
+}

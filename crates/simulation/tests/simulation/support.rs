@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use buttonwood_messages::chain::{GetReplicaStatus, ReplicaStatus};
-use buttonwood_messages::recovery::{AcceptLoss, GetRecoveryStatus};
+use buttonwood_messages::recovery::GetRecoveryStatus;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, RegistryChange,
-    RegistryUpdate, RegistryVersion, SignedOperation,
+    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
 };
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::checks::check_outcome;
@@ -71,12 +70,7 @@ pub fn read_certified_height(cluster: &mut Cluster, chain: ChainId) -> Height {
 
 /// Accepts a restored aggregator's loss, as the registry's first change.
 pub async fn accept_loss(client: &Client) {
-    let key = derive_key("aggregator", 1).get_public_key();
-    let (change, network) =
-        (RegistryChange::RotateAggregatorKey { key }, client.endpoint.get_network_id());
-    let update =
-        RegistryUpdate::sign(RegistryVersion(1), change, network, &derive_key("operator", 0));
-    client.call_aggregator(AcceptLoss { update }).await;
+    client.accept_loss(derive_key("aggregator", 1).get_public_key()).await;
 }
 
 /// Cuts the power of all replicas of `SOURCE` and `DESTINATION`, and empties the disk of each replica 0.

@@ -9,7 +9,9 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Action, Amount, GroupId, OperationReceipt};
 use buttonwood_replication::initialize_group;
 use buttonwood_runtime::simulation::{Failure, MachineId, SimulatedDisk, SimulationSettings};
-use buttonwood_simulation::{Cluster, Configuration, Task, get_token};
+use buttonwood_simulation::{
+    ClockFaults, Cluster, Configuration, Task, Workload, get_token, resolve_undecided_expiries,
+};
 use buttonwood_transport::testing::list_replicas;
 
 use crate::restores::swap_disks;
@@ -362,4 +364,25 @@ fn suspend_machines(cluster: &mut Cluster, machines: &[MachineId], duration: Dur
     machines.iter().for_each(|&machine| cluster.simulation.set_paused(machine, true));
     cluster.simulation.run_for(duration);
     machines.iter().for_each(|&machine| cluster.simulation.resume_from_suspension(machine));
+}
+
+#[test]
+fn two_fast_clocks_stop_only_the_operations_that_have_expired_by_them() {
+    for offsets_ms in [[0, HOUR_MS, HOUR_MS], [7 * HOUR_MS, 0, 3 * HOUR_MS]] {
+        let mut cluster = start_cluster(16);
+        let workload = Workload::start(&cluster);
+        set_clock_offsets(&mut cluster, offsets_ms);
+        cluster.simulation.run_for(3 * SECOND);
+        workload.stop();
+        let offsets_ms =
+            list_aggregator_machines(&cluster).into_iter().zip(offsets_ms.map(|it| vec![it]));
+        let faults = ClockFaults { offsets_ms: offsets_ms.collect(), ..ClockFaults::default() };
+        resolve_undecided_expiries(&mut cluster, &workload, &faults);
+        assert_eq!(
+            cluster.get_counters().get_count("run: expiry undecided until the operator acted"),
+            1
+        );
+        workload.finish(&mut cluster);
+        settle_and_check(&mut cluster);
+    }
 }

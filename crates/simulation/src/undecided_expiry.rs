@@ -1,0 +1,95 @@
+//! The one wait that may outlast the healing: for an operation that has expired by the median of the
+//! aggregator's clocks, but not by checkpoint time.
+//!
+//! The aggregator cannot tell two clocks that are ahead from a suspension with one clock that stood
+//! still. Executing the operation would be wrong in the second case, and `EXPIRED` in the first.
+
+use std::time::Duration;
+
+use buttonwood_messages::aggregator::{GetNetworkStatus, SetTime};
+use buttonwood_messages::chain::ChainRequest;
+use buttonwood_messages::health::NetworkProblemKind;
+use buttonwood_protocol::{Action, Amount, GroupId};
+use buttonwood_transport::testing::list_replicas;
+use tokio::time::sleep;
+
+use crate::cluster::TASK_TIMEOUT;
+use crate::{ClockFaults, Cluster, Workload, get_token, settle_transfers};
+
+/// Every request without a final answer is sent again within this time.
+const RETRY_WINDOW_MS: u64 = 20_000;
+/// Within this time, the leader samples the corrected clocks and proposes a checkpoint.
+const SAMPLING_DURATION: Duration = Duration::from_secs(3);
+
+/// Gives `workload` the usual time without help. If it has not finished then, requires that only that
+/// wait remains, that the status reports it, and that all else settles. Only then it repairs the time.
+pub fn resolve_undecided_expiries(
+    cluster: &mut Cluster,
+    workload: &Workload,
+    faults: &ClockFaults,
+) {
+    let machines = cluster.list_machines(&list_replicas(GroupId::Aggregator));
+    let get_offset_ms = |machine| faults.offsets_ms.get(machine)?.last().copied();
+    let mut offsets_ms = Vec::from_iter(machines.iter().filter_map(get_offset_ms));
+    if offsets_ms.len() <= 1 && !faults.has_suspended_group {
+        return;
+    }
+    let deadline = cluster.simulation.get_elapsed() + TASK_TIMEOUT;
+    cluster.wait_until("answering without the operator", |cluster| {
+        workload.is_finished() || cluster.simulation.get_elapsed() >= deadline
+    });
+    if workload.is_finished() {
+        return;
+    }
+    let counter = "run: expiry undecided until the operator acted";
+    cluster.observations.lock().counters.add_count(counter, 1);
+    offsets_ms.resize(machines.len(), 0);
+    offsets_ms.sort_unstable();
+    check_waiting_requests(cluster, offsets_ms[1]);
+    cluster.run_as_operator("transferring beside an undecided expiry", |client| async move {
+        for chain in client.network.list_chains() {
+            let (recipient, token) = (client.get_wallet(1), get_token(chain));
+            let action = Action::Transfer { recipient, token, amount: Amount(1) };
+            let operations = vec![client.sign_action(chain, 0, u64::MAX, action)];
+            assert_eq!(client.submit_operations(operations).await.len(), 1, "on chain {chain}");
+        }
+    });
+    settle_transfers(cluster);
+
+    cluster.log_action(format_args!("correcting the aggregator's clocks"));
+    machines.iter().for_each(|machine| cluster.simulation.set_clock_offset_ms(*machine, 0));
+    cluster.run_as_operator("setting the time", |client| async move {
+        sleep(SAMPLING_DURATION).await;
+        let status = client.call_aggregator(GetNetworkStatus).await;
+        let time_ms = client.endpoint.get_host().get_unix_time_ms();
+        if status.checkpoint.checkpoint.time_ms + SAMPLING_DURATION.as_millis() as u64 <= time_ms {
+            client.call_aggregator(SetTime { time_ms }).await;
+        }
+    });
+}
+
+fn check_waiting_requests(cluster: &mut Cluster, median_offset_ms: i64) {
+    let since_ms = cluster.simulation.get_elapsed().as_millis() as u64 - RETRY_WINDOW_MS;
+    let (status, now_ms) = cluster.run_as_operator("reading the status", |client| async move {
+        let status = client.call_aggregator(GetNetworkStatus).await;
+        (status, client.endpoint.get_host().get_unix_time_ms())
+    });
+    let mut kinds = status.problems.iter().map(|problem| problem.kind);
+    assert!(
+        kinds.any(|kind| kind == NetworkProblemKind::TimeLag),
+        "liveness: requests wait, and the status reports no time lag"
+    );
+    let undecided_ms = status.checkpoint.checkpoint.time_ms - RETRY_WINDOW_MS
+        ..now_ms.saturating_add_signed(median_offset_ms) + RETRY_WINDOW_MS;
+    let history = cluster.history.lock();
+    for call in history.calls.iter().filter(|call| call.answered_at_ms >= since_ms) {
+        let error = call.list_errors().into_iter().find(|error| error.is_retriable());
+        let is_undecided = matches!(&call.request, ChainRequest::SubmitOperations(request)
+            if request.operations.iter().any(|signed| undecided_ms.contains(&signed.operation.valid_until_ms)));
+        assert!(
+            is_undecided || error.is_none(),
+            "liveness: a call to chain {} without a valid_until_ms in {undecided_ms:?} got {error:?}",
+            call.chain
+        );
+    }
+}
