@@ -17,5 +17,5 @@ bundles that are copied by hand, and `operator publish` and a rotation of the op
 
 **Cost.** One more small file in each layout while a replacement waits.
 
-**Tests.** `a_returned_replica_and_its_peer_restart_while_its_replacement_is_withheld` in the simulation. The script now restarts the returned host after
+**Tests.** `a_returned_replica_and_its_peer_restart_while_its_replacement_is_withheld` in the simulation. With `--restart`, the script restarts the returned host after
 it has installed the layout, and so does not depend on the race. Both fail without the fix, the script with the output that CI had.

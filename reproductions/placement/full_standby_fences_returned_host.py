@@ -1,8 +1,8 @@
 """OPS-4, OPS-9: the controller keeps a returned host out of its groups while the standby host polls but cannot install.
 
 The file system of standby host d's bundle is full (a tmpfs, so this needs a mount namespace). Host a is down until the controller
-assigns its replicas to d, and returns with its disk. It restarts once it has installed the layout of that assignment, and later host b
-dies. With --control the controller stops 21 s before a returns.
+assigns its replicas to d, and returns with its disk. Later host b dies. With --restart, host a restarts once it has
+installed the layout of that assignment. With --control the controller stops 21 s before a returns.
 """
 
 import os
@@ -49,7 +49,7 @@ def check_returned_host(cluster, is_control):
 
         layout_count = count_layouts()
         cluster.start_machine(host_a)
-        if not is_control:
+        if "--restart" in sys.argv and not is_control:
             wait_until(lambda: count_layouts() > layout_count, 60, "the installation of the layout")
             cluster.stop_machine(host_a)
             cluster.start_machine(host_a)

@@ -38,7 +38,7 @@ export interface TransferMatch {
 }
 
 export interface SearchOptions extends CallOptions {
-  /** Sees each closed chain. Without it, such a chain ends the search with `NOT_FOUND`. */
+  /** Sees each closed chain that does not answer. Without it, such a chain ends the search with `NOT_FOUND`. */
   onClosedChain?: (chain: number) => void;
 }
 
