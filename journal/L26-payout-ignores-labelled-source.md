@@ -23,3 +23,9 @@ unknown header: that file is paid once, by the payer that the command names.
 `variants` wrote 68 forms of a payout file, 59 of an allocation file and 61 of a file for two payers. None was misread, and the last were all refused.
 
 **Tests.** `a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label` and `a_file_for_one_other_paying_chain_is_refused`. Both failed without the fix.
+
+## After a retest
+
+Another independent tester, a model, hid the chain beside the sender's address, and in `1-4711` (`cli/payout_ignores_chain_beside_address.py`). The check skipped cells with an address, and took joined
+numbers for a date. It now removes addresses first, and splits at `-`, `/` and `:` unless the groups form a date or time. Both tests have those forms, and failed with them before.
+A chain inside a date, a time or a decimal number is still not recognized.

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Genesis, NetworkId, Registry, is_loopback};
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::destinations::PolicyCache;
 use crate::failure::Failure;
@@ -14,6 +17,10 @@ use crate::routes::{Routes, partition_by_distance};
 use crate::verifier::{Verifier, fetch_network_info};
 use crate::wallet::SigningTimes;
 use crate::{FailedAttempt, RetryPolicy, TrustRoots};
+
+/// A gateway answers within about a second, also without the aggregator.
+const PARTITION_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_PARTITION_PROBES: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct ClientSettings {
@@ -59,7 +66,7 @@ impl Client {
             &Mutex::new(BTreeSet::from_iter(urls.iter().map(|url| url.as_ref().to_owned())));
         let trust_roots = &caller.routes.trust_roots;
         let verifier = caller.call(None, |server| async move {
-            let requested_at = tokio::time::Instant::now();
+            let requested_at = Instant::now();
             let info = fetch_network_info(&server).await.map_err(|failure| {
                 let failure = failure.explain_connection(&server.url);
                 let mut urls = candidate_urls.lock();
@@ -82,7 +89,29 @@ impl Client {
         });
         let verifier = Arc::new(verifier.await?);
         trust_roots.verifier.get_or_init(|| verifier.clone());
-        Ok(Self { caller, verifier, policies: Arc::default(), signing_times: Arc::default() })
+        let client =
+            Self { caller, verifier, policies: Arc::default(), signing_times: Arc::default() };
+        if client.verifier.get_clock_reading().is_none() && !settings.retry.deadline.is_zero() {
+            let limit = PARTITION_PROBE_TIMEOUT.min(settings.retry.deadline);
+            timeout(limit, Box::pin(client.leave_partitioned_server())).await.ok();
+        }
+        Ok(client)
+    }
+
+    /// Moves to another server that reaches the aggregator, if there is one. A partitioned gateway
+    /// holds a call to a chain for longer than a short deadline, so no retry would leave it.
+    async fn leave_partitioned_server(&self) {
+        let (routes, current) = (&self.caller.routes, self.caller.select_server(None));
+        let servers = routes.get_servers().iter().enumerate();
+        let others = servers.filter(|(_, server)| !Arc::ptr_eq(server, &current));
+        let probes = others.take(MAX_PARTITION_PROBES).map(|(index, server)| async move {
+            let info = self.verifier.load_network_info(server).await.ok()?;
+            info.checkpoint.map(|_| index)
+        });
+        let mut indexes = FuturesUnordered::from_iter(probes).filter_map(std::future::ready);
+        if let Some(index) = indexes.next().await {
+            routes.prefer_server(index);
+        }
     }
 
     /// Returns a client with its own connections, to `urls`, that shares the verified registry and

@@ -110,6 +110,13 @@ impl Routes {
         redirect.unwrap_or_else(|| self.servers[route.server_index].clone())
     }
 
+    /// Moves every route to the server at `index` of [`Self::get_servers`].
+    pub fn prefer_server(&self, index: usize) {
+        let mut state = self.state.lock();
+        state.default_index = index;
+        state.by_chain.clear();
+    }
+
     /// Returns the permits for the calls to `chain` that are retried after `OVERLOADED`.
     pub fn get_retry_window(&self, chain: Option<ChainId>) -> Arc<Semaphore> {
         let chain = chain.filter(|chain| (chain.0 as usize) < MAX_CHAINS);

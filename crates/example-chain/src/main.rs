@@ -4,14 +4,14 @@
 mod chain;
 mod journal;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use buttonwood_client::{Client, ClientSettings};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, ClaimMode, NetworkId, Payment, SecretKey, TokenId, TransferId,
-    Withdrawal, encode,
+    Address, Amount, ChainId, ClaimBundle, ClaimMode, NetworkId, Payment, SecretKey, TokenId,
+    TransferId, Withdrawal, decode, encode,
 };
 use clap::{Parser, Subcommand};
 use hex::FromHex;
@@ -65,6 +65,22 @@ enum Command {
     },
 }
 
+/// Fails if `path` holds anything but a proof, such as the chain's key or a record of its journal.
+fn check_output_file(path: &Path) -> Result<()> {
+    if path.is_file() {
+        let text =
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let is_proof =
+            hex::decode(text.trim_ascii()).is_ok_and(|bytes| decode::<ClaimBundle>(&bytes).is_ok());
+        ensure!(
+            text.is_empty() || is_proof,
+            "--output-file {} exists and holds no proof; choose another path",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let Arguments { url, network, chain, key_file, data_directory, command } = Arguments::parse();
@@ -85,6 +101,7 @@ async fn main() -> Result<()> {
             println!("{}", chain.get_balance(token)?);
         }
         Command::Withdraw { id, destination, to, token, base_units, output_file } => {
+            check_output_file(&output_file)?;
             let payment = Payment {
                 sender: Address([0; 20]),
                 recipient: to,

@@ -54,6 +54,8 @@ const FILLER_WORDS: &[&str] = &[
 const NOTE_WORD: &str = "note";
 /// Nor is a column with one of these names.
 const FREE_TEXT_NAMES: &[&str] = &["comment", "description", "error", "memo", "remark"];
+/// These join the numbers of a date, or a chain and an account as in `1-4711`.
+const JOINING_CHARACTERS: [char; 3] = ['-', '/', ':'];
 /// These are tokens even if the network does not list them.
 const CURRENCY_CODES: &str = "\
     AUD BRL BTC CAD CHF CNY CZK DKK ETH EUR GBP HKD INR JPY KRW MXN NOK NZD PLN SEK SGD USD USDC \
@@ -199,12 +201,29 @@ fn read_chain(text: &str, chain_cells: ChainCells) -> Option<ChainId> {
     parse_chain_cell(number).ok()
 }
 
+/// Returns whether `number` is a date or time, such as `2027-01`, `1/2/27` or `9:30`.
+fn is_date_or_time(number: &str) -> bool {
+    let groups = Vec::from_iter(number.split(JOINING_CHARACTERS));
+    let is_year = |group: &&str| group.parse().is_ok_and(|year| (1900..2100).contains(&year));
+    groups.iter().all(|group| group.len() <= 2 || is_year(group))
+        && (groups.len() > 2 || number.contains(':') || groups.iter().any(is_year))
+}
+
 /// Returns the chain of each number in `text`, or `None` for one such as `12.50` or `2027-01-31`.
 fn list_numbers(text: &str) -> Vec<Option<ChainId>> {
-    let is_punctuation = |character: char| ".,:/-".contains(character);
+    let is_punctuation = |it: char| ".,".contains(it) || JOINING_CHARACTERS.contains(&it);
+    let text = remove_addresses(text);
     let parts = text.split(|it: char| !it.is_ascii_digit() && !is_punctuation(it));
     let numbers = parts.map(|part| part.trim_matches(is_punctuation)).filter(|it| !it.is_empty());
-    numbers.map(|number| parse_chain_cell(number).ok()).collect()
+    let groups = numbers.flat_map(|number| match is_date_or_time(number) {
+        true => vec![number],
+        false => number.split(JOINING_CHARACTERS).collect(),
+    });
+    groups.map(|group| parse_chain_cell(group).ok()).collect()
+}
+
+fn remove_addresses(text: &str) -> String {
+    iterate_addresses(text).fold(text.to_owned(), |text, address| text.replace(address, " "))
 }
 
 /// Returns the numbers in `text` that are in `chains`.
@@ -223,7 +242,7 @@ fn names_two_sources(
     let (mut chain_lists, mut chain_cell_count, mut number_cell_count) = (BTreeSet::new(), 0, 0);
     for row in sheet.iterate_rows() {
         let text = get_cell(&row.cells, Some(column));
-        if iterate_addresses(text).next().is_none() && !list_numbers(text).is_empty() {
+        if !list_numbers(text).is_empty() {
             let named_chains = list_named_chains(text, chains);
             number_cell_count += 1;
             if !named_chains.is_empty() {
@@ -281,7 +300,14 @@ impl<'a> PayerColumns<'a> {
         self.columns.iter().find_map(|&(index, checks)| {
             let text = Some(get_cell(cells, Some(index))).filter(|text| !text.is_empty())?;
             let expected = match iterate_addresses(text).next() {
-                Some(_) => self.compare_addresses(text, checks.role, entry),
+                Some(_) => self.compare_addresses(text, checks.role, entry).or_else(|| {
+                    let chain_cells = match checks.chain_cells {
+                        ChainCells::All => ChainCells::LabelledNumbers,
+                        chain_cells => chain_cells,
+                    };
+                    let checks = ColumnChecks { chain_cells, ..checks };
+                    self.compare_chain(remove_addresses(text).trim(), checks, cells, entry)
+                }),
                 None => self
                     .compare_chain(text, checks, cells, entry)
                     .or_else(|| self.compare_token(text, checks, cells, entry?)),

@@ -344,11 +344,28 @@ fn a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label()
         "Belastung",
         "",
     ];
-    let labels =
-        ["N", "N.00", "N (retail)", "retail (N)", "EU-N", "cN", "0xN", "B2B N", "N / 2027", "'N"];
+    let labels = [
+        "N",
+        "N.00",
+        "N (retail)",
+        "retail (N)",
+        "EU-N",
+        "cN",
+        "0xN",
+        "B2B N",
+        "N / 2027",
+        "'N",
+        "N-4711",
+        "4711/N",
+        "N:4711",
+        "N-10-4711",
+        "N:$",
+        "$ (chain N)",
+    ];
     for (name, label) in names.iter().flat_map(|name| labels.map(|label| (name, label))) {
         for chains in [[0, 1], [2, 1]] {
             let cells = chains.map(|chain| label.replace('N', &chain.to_string()));
+            let cells = cells.map(|cell| cell.replace('$', &SENDER.to_string()));
             // A local payment's destination equals its source.
             let rows = [0, 1].map(|index| format!("{};{};@;1", chains[index], cells[index]));
             let text = format!("destination;{name};to;amount\n{}", rows.join("\n"));
@@ -363,7 +380,9 @@ fn a_file_for_one_other_paying_chain_is_refused() {
         "From;destination;to;amount\n1 (retail);1;@;1",
         "Paid from;destination;to;amount\nretail (1);1;@;1",
         "Charge to;destination;to;amount\n1;1;@;1",
+        &format!("Source chain;destination;to;amount\n{SENDER} (chain 1);1;@;1"),
     ];
+    assert!(is_file_accepted(texts[3], 1));
     check_refusals(&texts, "is not the paying chain 0");
 }
 
@@ -382,6 +401,8 @@ fn flags_codes_times_and_amounts_in_other_columns_are_accepted() {
         ("Deductions", ["0.00", "12.50"]),
         ("Pay date", ["1 Jan 2027", "2 Jan 2027"]),
         ("Eintritt", ["01/02/2027", "2027-01-01"]),
+        ("Monat", ["01/2027", "2027-02"]),
+        ("Beginn", ["1-2-27", "1:30"]),
         ("Recipient network", ["1", "1"]),
     ];
     for (name, [first, second]) in columns {

@@ -96,7 +96,11 @@ async function recoverJournal(journal: FileHandle, prefix: string) {
   if (!prefix.startsWith(head.toString())) {
     throw new Error("--journal-file is not a journal of this network and chain");
   }
-  const end = await findLineStart(journal, size);
+  return readLastLine(journal, await findLineStart(journal, size));
+}
+
+/** Returns `end`, and the line that ends there with its offset. */
+async function readLastLine(journal: FileHandle, end: number) {
   if (end === 0) return { offset: 0 };
   const start = await findLineStart(journal, end - 1);
   const { buffer } = await journal.read(Buffer.alloc(end - start), 0, end - start, start);
@@ -164,11 +168,22 @@ async function runFeed(): Promise<never> {
   const network = client.registry.networkId;
   const journal = await openJournal(journalFile);
   const linePrefix = `${formatJson({ network, chain }).slice(0, -1)},`;
-  const { offset: endOffset, lastLine } = await recoverJournal(journal, linePrefix);
-  let offset = endOffset;
-  let fromHeight = lastLine ? BigInt(lastLine.height) + 1n : 0n;
   const hashes = await openJournal(`${journalFile}.hashes`);
-  let previousHash = lastLine && (await readLineHash(hashes, lastLine.offset, lastLine.height));
+  let { offset, lastLine } = await recoverJournal(journal, linePrefix);
+  const readLastHash = async () =>
+    lastLine && readLineHash(hashes, lastLine.offset, lastLine.height);
+  let previousHash = await readLastHash();
+  // An empty line without a hash fits every history, so after a possible recovery the replay starts
+  // before it.
+  while (
+    client.registry.hasRetiredAggregatorKey &&
+    lastLine?.deposits.length === 0 &&
+    !previousHash
+  ) {
+    ({ offset, lastLine } = await readLastLine(journal, lastLine.offset));
+    previousHash = await readLastHash();
+  }
+  let fromHeight = lastLine ? BigInt(lastLine.height) + 1n : 0n;
   for (;;) {
     console.error(`following chain ${chain} from height ${fromHeight}`);
     try {

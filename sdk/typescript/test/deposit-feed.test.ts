@@ -222,6 +222,23 @@ test("the feed stops on a line without a hash that is above the chain's height",
   await assert.rejects(feed, /HISTORY_CHANGED/);
 });
 
+test("the feed checks the deposits before empty lines that have no hash", async () => {
+  const key = await devnet.runCommand("add-key", "aggregator", "--key-file", "next.key");
+  const { public_key: publicKey } = key as { public_key: string };
+  await devnet.runCommand("operator", "rotate-key", "aggregator", "--public-key", publicKey);
+  const lines = [[{ id: "1:1:0" }], [], []].map((deposits, index) => {
+    const line = { network: devnet.networkId, chain: 1, height: String(1 + index), deposits };
+    return `${JSON.stringify(line)}\n`;
+  });
+  await waitUntil("epoch 3", async () => (await client.getCertificate(1)).header.height >= 3n);
+  await writeFile(`${journalFile}.hashes`, "");
+  await writeFile(journalFile, lines.join(""));
+  await writeFile(walletsFile, await generateAddress());
+  const feed = runProgram(process.execPath, listFeedArguments(1), { timeout: 60_000 });
+  await assert.rejects(feed, /HISTORY_CHANGED/);
+  assert.equal(await readFile(journalFile, "utf8"), lines.join(""));
+});
+
 test("the feed never overwrites another feed's complete line", async () => {
   const recipient = await generateAddress();
   await writeFile(walletsFile, recipient);

@@ -1,6 +1,6 @@
 //! [`PayoutError`]: why a payout was refused or did not finish.
 
-use buttonwood_messages::ApiError;
+use buttonwood_messages::{ApiError, ErrorCode};
 
 use super::PayoutName;
 use crate::failure::mark_undecided;
@@ -44,6 +44,18 @@ pub enum PayoutError {
 }
 
 impl PayoutError {
+    /// For a payout that a recovery has left without its guards. `paid_rows` describes what is paid.
+    pub(super) fn into_unfinished(self, paid_rows: &str) -> Self {
+        if let Self::Api(_) = self {
+            return self.into_undecided();
+        }
+        let message = format!(
+            "{paid_rows}, but a recovery has voided the payout's start, and {self}; run it with its \
+             original options, and never pay the same rows under a new name"
+        );
+        Self::Api(mark_undecided(ApiError::new(ErrorCode::TransferIdConflict, message)))
+    }
+
     pub(super) fn into_undecided(self) -> Self {
         match self {
             Self::Api(error) => Self::Api(mark_undecided(error)),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Operation, SignedOperation};
+use buttonwood_protocol::{EpochHeader, Height, Operation, RegistryVersion, SignedOperation};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -63,8 +63,8 @@ impl Payout {
         Ok(self.wallet.sign_operation(client.get_network_id(), operation))
     }
 
-    /// Returns the timestamp of the source's latest certified epoch.
-    pub(super) async fn fetch_source_time_ms(&self) -> Result<u64, ApiError> {
+    /// Returns the header of the source's latest certified epoch.
+    pub(super) async fn fetch_source_header(&self) -> Result<EpochHeader, ApiError> {
         let Self { client, plan, .. } = self;
         // The latest epoch of a paused chain has no certificate.
         Ok(if client.is_chain_paused(plan.source) {
@@ -72,10 +72,39 @@ impl Payout {
             let source = status.chains.get(plan.source.0 as usize).ok_or_else(|| {
                 Failure::from_invalid_response("the network's status lacks the source").error
             })?;
-            source.header.timestamp_ms
+            source.header.clone()
         } else {
-            client.get_certificate(plan.source, None).await?.header.timestamp_ms
+            client.get_certificate(plan.source, None).await?.header.clone()
         })
+    }
+
+    /// Returns whether a recovery may have left a valid signing of a batch's later part, whose
+    /// earlier parts and marker are void. Nothing on the chain shows that signing.
+    pub(super) async fn may_have_orphaned_parts(
+        &self,
+        key_version: RegistryVersion,
+    ) -> Result<bool, ApiError> {
+        if key_version == RegistryVersion(0) || !self.may_have_split_batches() {
+            return Ok(false);
+        }
+        // Looks for an epoch under the present key that is older than any signing's lifetime. The
+        // steps double, so that it reads no older epochs than it needs, and then they bisect.
+        let latest = self.fetch_source_header().await?;
+        let (mut lower, mut upper, mut step) = (0, latest.height.0, 1);
+        while latest.registry_version >= key_version && upper - lower > 1 {
+            let height = upper - step.min((upper - lower) / 2);
+            let certificate =
+                self.client.get_certificate(self.plan.source, Some(Height(height))).await?;
+            let age_ms = latest.timestamp_ms.saturating_sub(certificate.header.timestamp_ms);
+            if certificate.header.registry_version < key_version {
+                lower = height;
+            } else if age_ms > UNMARKED_SIGNING_LIFETIME_MS {
+                return Ok(false);
+            } else {
+                (upper, step) = (height, step.saturating_mul(2));
+            }
+        }
+        Ok(true)
     }
 
     /// If this returns `false`, each marked signing that was sent before the call is in an epoch up

@@ -65,11 +65,14 @@ impl Payout {
         Ok(self.look_up_guards(vec![marker]).await? != GuardState::Absent)
     }
 
-    /// For a payout that has paid no row. Returns the lists of guards that must execute, one after
-    /// another, to give it its position.
-    pub(super) async fn check_position(&self) -> Result<Vec<Vec<Guard>>, PayoutError> {
+    /// Returns the lists of guards that must execute, one after another, to give the payout its
+    /// position. With `has_paid_row` it has had a predecessor, although a recovery may have voided that.
+    pub(super) async fn check_position(
+        &self,
+        has_paid_row: bool,
+    ) -> Result<Vec<Vec<Guard>>, PayoutError> {
         let predecessor = self.options.repeat_of.as_ref();
-        let mut guard_lists = match predecessor {
+        let mut guard_lists = match predecessor.filter(|_| !has_paid_row) {
             Some(name) => self.check_predecessor(name).await?,
             None => Vec::new(),
         };

@@ -11,7 +11,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::lookup::MAX_CONCURRENT_LOOKUPS;
 use super::outcome::Outcomes;
-use super::plan::{Batch, Guard, sum_payments};
+use super::plan::{Batch, Guard, MAX_BATCH_ROWS, sum_payments};
 use super::{PaymentStatus, Payout, PayoutError};
 use crate::destinations::{Refusals, check_refusals};
 use crate::failure::mark_undecided;
@@ -32,6 +32,9 @@ pub struct PayoutRun<'a> {
     position_guards: Vec<Vec<Guard>>,
     /// [`Payout::get_key_version`] before the look-up.
     key_version: RegistryVersion,
+    /// 1 if an unknown part may still execute. The run then uses every part's id in order, so it
+    /// conflicts with that part wherever it starts.
+    max_part_rows: usize,
 }
 
 fn list_destinations(refusals: &Refusals) -> BTreeSet<ChainId> {
@@ -57,16 +60,30 @@ impl Payout {
             }
             false => Ok(self.fetch_balances(&self.client).await?),
         };
-        let guard_time_ms = self.check_name().await?;
+        // This precedes the look-up of the rows, which then sees a part that it rules out.
+        let max_part_rows =
+            if self.may_have_orphaned_parts(key_version).await? { 1 } else { MAX_BATCH_ROWS };
+        let guard_result = self.check_name().await;
+        let guard_time_ms = guard_result.as_ref().ok().copied().flatten();
         let mut start_time_ms = guard_time_ms;
-        if start_time_ms.is_none() {
+        if start_time_ms.is_none() && !matches!(guard_result, Err(PayoutError::Api(_))) {
             // A recovery may have voided the guards of paid rows.
             self.look_up_batches(false).await?;
             start_time_ms = self.fetch_last_debit_time_ms().await?;
         }
+        let explain_error =
+            |error: PayoutError| match self.outcomes.count_matching(|it| it.is_paid()) {
+                0 => error,
+                count => error.into_unfinished(&format!("{count} of its rows are paid")),
+            };
+        match guard_result {
+            // A paid row shows that this is the wallet's unnamed payout.
+            Err(PayoutError::NameRequired) if start_time_ms.is_some() => {}
+            result => _ = result.map_err(explain_error)?,
+        }
         let mut may_execute = false;
         if let Some(start_time_ms) = start_time_ms {
-            let source_time_ms = self.fetch_source_time_ms().await?;
+            let source_time_ms = self.fetch_source_header().await?.timestamp_ms;
             may_execute = self.has_open_marker(source_time_ms).await?;
             self.look_up_batches(true).await?;
             if !may_execute && self.outcomes.count_matching(|outcome| !outcome.is_paid()) > 0 {
@@ -82,7 +99,10 @@ impl Payout {
         let paid_row_count = self.outcomes.count_matching(|outcome| outcome.is_paid());
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
         let has_position = paid_row_count > 0 && guard_time_ms.is_some();
-        let position_guards = if has_position { Vec::new() } else { self.check_position().await? };
+        let position_guards = match has_position {
+            true => Vec::new(),
+            false => self.check_position(paid_row_count > 0).await.map_err(explain_error)?,
+        };
         let absent_status =
             if may_execute { PaymentStatus::Unknown } else { PaymentStatus::Unpaid };
         self.outcomes.set_unpaid_status(0..self.plan.payments.len(), absent_status);
@@ -93,6 +113,7 @@ impl Payout {
             balances,
             position_guards,
             key_version,
+            max_part_rows,
         })
     }
 
@@ -225,13 +246,17 @@ impl PayoutRun<'_> {
     async fn pay_until_current(&self, should_settle: bool) -> Result<(), PayoutError> {
         let payout = self.payout;
         let (mut result, mut key_version) = (self.pay_once(should_settle).await, self.key_version);
-        while payout.get_key_version() != key_version {
-            let mut run = Box::pin(self.repeat_look_up()).await?;
+        let explain_error =
+            |error: PayoutError| error.into_unfinished("some of its rows may be paid");
+        // After any other error, this run has sent no row.
+        while matches!(result, Ok(()) | Err(PayoutError::Api(_)))
+            && payout.get_key_version() != key_version
+        {
+            let mut run = Box::pin(self.repeat_look_up()).await.map_err(explain_error)?;
             if run.position_guards.is_empty() {
                 run.position_guards = self.position_guards.clone();
             }
-            result =
-                Box::pin(run.pay_once(should_settle)).await.map_err(PayoutError::into_undecided);
+            result = Box::pin(run.pay_once(should_settle)).await.map_err(explain_error);
             key_version = run.key_version;
         }
         result
@@ -270,13 +295,14 @@ impl PayoutRun<'_> {
         deferred: BTreeSet<ChainId>,
         sent_parts: Option<mpsc::UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        self.payout.submit_unpaid_batches(self.key_version, &deferred, sent_parts.clone()).await?;
+        let limits = (self.key_version, self.max_part_rows);
+        self.payout.submit_unpaid_batches(limits, &deferred, sent_parts.clone()).await?;
         if deferred.is_empty() {
             return Ok(());
         }
         let refusals = self.record_refusals(&self.payout.client).await;
         self.payout
-            .submit_unpaid_batches(self.key_version, &list_destinations(&refusals), sent_parts)
+            .submit_unpaid_batches(limits, &list_destinations(&refusals), sent_parts)
             .await?;
         check_refusals(refusals.values())
     }

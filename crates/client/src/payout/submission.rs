@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Action, ChainId, OperationReceipt, RegistryVersion, TransferId};
+use buttonwood_protocol::{
+    Action, ChainId, OperationReceipt, Quota, RegistryChange, RegistryVersion, TransferId,
+};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
@@ -23,6 +25,12 @@ fn needs_later_signing(error: &ApiError) -> bool {
     error.code == ErrorCode::Expired || error.find_refusal_time_ms().is_some()
 }
 
+/// Returns the most exits that may be in flight, which is at least 1.
+fn compute_exit_limit(mut quota: Quota) -> usize {
+    quota.burst_seconds = quota.burst_seconds.min(MAX_QUOTA_WAIT_SECONDS);
+    quota.get_burst_exits().clamp(1, MAX_SUBMITTED_ROWS as u64) as usize
+}
+
 impl Payout {
     /// Signs anew, so that the refusal of an earlier run does not cover this attempt.
     pub(super) async fn submit_action(
@@ -35,24 +43,36 @@ impl Payout {
         self.client.submit(signed.await?).await
     }
 
-    /// Returns the most exits that may be in flight, which is at least 1.
-    fn compute_exit_limit(&self) -> usize {
-        let registry = self.client.get_registry();
-        let mut quota =
-            registry.get_chain(self.plan.source).map(|record| record.quota).unwrap_or_default();
-        quota.burst_seconds = quota.burst_seconds.min(MAX_QUOTA_WAIT_SECONDS);
-        quota.get_burst_exits().clamp(1, MAX_SUBMITTED_ROWS as u64) as usize
+    /// Returns whether the source has ever had a quota that splits a batch into parts.
+    pub(super) fn may_have_split_batches(&self) -> bool {
+        let (registry, source) = (self.client.get_registry(), self.plan.source);
+        let admitted_version = registry.get_chain(source).map(|record| record.admitted_version);
+        let genesis_quota =
+            self.client.get_genesis().chains.get(source.0 as usize).map(|it| it.quota);
+        let updates = registry.get_entries_after(RegistryVersion(0)).iter().map(|it| &it.update);
+        let quotas = updates.filter_map(|update| match update.change {
+            RegistryChange::SetChainQuota { chain, quota } if chain == source => Some(quota),
+            RegistryChange::AdmitChain { quota, .. }
+                if Some(update.version) == admitted_version =>
+            {
+                Some(quota)
+            }
+            _ => None,
+        });
+        quotas.chain(genesis_quota).any(|quota| compute_exit_limit(quota) < MAX_BATCH_ROWS)
     }
 
     /// Passes each executed withdrawal to `sent_parts`. It starts no operation after the first error,
     /// or once the aggregator's key of `key_version` is retired, and waits for those in flight.
     pub(super) async fn submit_unpaid_batches(
         &self,
-        key_version: RegistryVersion,
+        (key_version, max_part_rows): (RegistryVersion, usize),
         skipped_destinations: &BTreeSet<ChainId>,
         sent_parts: Option<UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        let (batches, exit_limit) = (&self.plan.batches, self.compute_exit_limit());
+        let quota = self.client.get_registry().get_chain(self.plan.source).map(|it| it.quota);
+        let (batches, exit_limit) =
+            (&self.plan.batches, compute_exit_limit(quota.unwrap_or_default()));
         let (first_error, sent_parts) = (&Mutex::new(None), &sent_parts);
         let markers = &MarkerResults::default();
         let submit_batch = |index: usize| async move {
@@ -61,8 +81,11 @@ impl Payout {
                 && first_error.lock().is_none()
                 && self.get_key_version() == key_version
             {
-                let max_row_count = exit_limit.min(offsets.len());
-                match self.submit_part(batch, offsets.start, max_row_count, markers).await {
+                let max_row_count = exit_limit.min(max_part_rows).min(offsets.len());
+                match self
+                    .submit_part(batch, offsets.start, max_row_count, markers, key_version)
+                    .await
+                {
                     Ok(part) => {
                         if let Some(sender) = sent_parts
                             && part.destination != self.plan.source
@@ -77,7 +100,8 @@ impl Payout {
         let (local, mut remote) = self.plan.partition_batches();
         remote.retain(|index| !skipped_destinations.contains(&batches[*index].destination));
         let max_row_count = remote.iter().map(|index| batches[*index].range.len()).max();
-        let batch_limit = (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS)).max(1);
+        let batch_limit =
+            (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS).min(max_part_rows)).max(1);
         // Unless they are boxed, the compiler cannot prove that they are `Send`.
         let submissions = join(
             stream::iter(local).for_each_concurrent(MAX_SUBMITTED_ROWS, submit_batch).boxed(),
@@ -96,12 +120,22 @@ impl Payout {
         offset: usize,
         max_row_count: usize,
         markers: &MarkerResults,
+        key_version: RegistryVersion,
     ) -> Result<Batch, ApiError> {
         let part = batch.build_part(offset, max_row_count);
         let mut is_first_signing = true;
         let result = loop {
-            let submission =
-                async { self.client.submit(self.sign_part(&part, markers).await?).await };
+            let submission = async {
+                let signed = self.sign_part(&part, markers).await?;
+                // The marker's receipt may have shown a recovery, which can void the earlier parts.
+                if self.get_key_version() != key_version {
+                    return Err(ApiError::new(
+                        ErrorCode::Unavailable,
+                        "the aggregator's key has changed",
+                    ));
+                }
+                self.client.submit(signed).await
+            };
             match submission.await {
                 Err(error) if is_first_signing && needs_later_signing(&error) => {}
                 result => break result,

@@ -594,3 +594,17 @@ async fn another_payment_at_a_void_exits_position_does_not_settle_it() {
     let error = client.wait_for_settlement(&void_receipt).await.unwrap_err();
     assert!(error.is_retriable() && error.message.contains("recovery"), "{error}");
 }
+
+#[tokio::test]
+async fn a_new_client_leaves_a_first_gateway_that_is_partitioned() {
+    let partitioned = MockServer::start().await;
+    let healthy = partitioned.start_peer(Default::default()).await;
+    partitioned.lock_state().is_aggregator_down = true;
+    partitioned.lock_state().stalled_chains.insert(ChainId(0));
+    // This ends before a gateway gives up on a chain.
+    let retry = RetryPolicy::from_deadline(Duration::from_secs(14));
+    let settings = ClientSettings { retry, ..Default::default() };
+    let client =
+        Client::connect(&[&partitioned.address, &healthy.address], settings).await.unwrap();
+    client.get_claim_policy(ChainId(0)).await.unwrap();
+}

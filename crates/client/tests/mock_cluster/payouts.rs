@@ -1,5 +1,6 @@
 //! Payouts as time passes, and across a recovery.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
@@ -88,17 +89,21 @@ fn list_paid_amounts(server: &MockServer) -> Vec<u128> {
     server.lock_chains().list_exits(SOURCE).iter().map(|exit| exit.payment.amount.0).collect()
 }
 
+/// Pays the first row of the payout "june" on `server` as a part of its own.
+async fn find_second_part_id(server: &MockServer) -> TransferId {
+    let client = server.connect().await;
+    let payout = build_named_payout(&client, "june");
+    let first_id = payout.list_outcomes()[0].transfer_id;
+    client.withdraw(&get_wallet(), SOURCE, first_id, vec![build_payment(1)]).await.unwrap();
+    payout.look_up().await.unwrap();
+    payout.list_outcomes()[1].transfer_id
+}
+
 #[tokio::test]
 async fn a_part_that_executed_after_a_recovery_is_found_without_its_guards_and_earlier_part() {
     let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
-    let (wallet, lost_client, client) =
-        (get_wallet(), lost.connect().await, recovered.connect().await);
-    let payout = build_named_payout(&lost_client, "june");
-    let first_id = payout.list_outcomes()[0].transfer_id;
-    lost_client.withdraw(&wallet, SOURCE, first_id, vec![build_payment(1)]).await.unwrap();
-    payout.look_up().await.unwrap();
-    let second_id = payout.list_outcomes()[1].transfer_id;
-    client.withdraw(&wallet, SOURCE, second_id, vec![build_payment(2)]).await.unwrap();
+    let (client, second_id) = (recovered.connect().await, find_second_part_id(&lost).await);
+    client.withdraw(&get_wallet(), SOURCE, second_id, vec![build_payment(2)]).await.unwrap();
 
     let payout = build_named_payout(&client, "june");
     let run = payout.look_up().await.unwrap();
@@ -128,4 +133,74 @@ async fn a_run_that_continues_across_a_recovery_executes_its_guards_again() {
     assert!(payout.list_outcomes().iter().all(|row| row.is_paid() && !row.is_from_earlier_run));
     let result = build_named_payout(&recovered.connect().await, "july").look_up().await.map(drop);
     assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run() {
+    let second_id = find_second_part_id(&MockServer::start().await).await;
+    // The pending part has expired in the last case, so one withdrawal pays all rows.
+    for (delay, expected_id_count) in [(Duration::ZERO, 3), (7 * MINUTE, 1)] {
+        let server = MockServer::start().await;
+        for quota in [Quota { exits_per_second: 1, burst_seconds: 1 }, Quota::default()] {
+            let network = &mut server.lock_chains().network;
+            let update =
+                network.sign_update(RegistryChange::SetChainQuota { chain: SOURCE, quota });
+            network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
+        }
+        server.lock_chains().network.rotate_aggregator_key();
+        for delay in [Duration::ZERO, delay] {
+            certify_after(&server, delay, Vec::new());
+        }
+        let client = server.connect().await;
+        build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();
+        if delay.is_zero() {
+            client
+                .withdraw(&get_wallet(), SOURCE, second_id, vec![build_payment(2)])
+                .await
+                .unwrap();
+        }
+        assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+        let exits = server.lock_chains().list_exits(SOURCE);
+        let ids = BTreeSet::from_iter(exits.iter().map(|exit| exit.payment.transfer_id));
+        assert_eq!(ids.len(), expected_id_count);
+    }
+}
+
+#[tokio::test]
+async fn a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let build_payout = |amounts: [u128; 2], name: Option<&str>, repeat_of: Option<&str>| {
+        let rows = amounts.map(|amount| PayoutRow::from(build_payment(amount)));
+        let [name, repeat_of] = [name, repeat_of].map(|it| it.map(|it| it.parse().unwrap()));
+        Payout::new(&client, &get_wallet(), SOURCE, &rows, PayoutOptions { name, repeat_of })
+            .unwrap()
+    };
+    let pay_first_row = async |payout: &Payout, amount| {
+        let transfer_id = payout.list_outcomes()[0].transfer_id;
+        client
+            .withdraw(&get_wallet(), SOURCE, transfer_id, vec![build_payment(amount)])
+            .await
+            .unwrap();
+    };
+    build_payout([1, 2], Some("may"), None).look_up().await.unwrap().pay().await.unwrap();
+    // The first has no name although the wallet uses names. The second's predecessor is void.
+    for (amounts, name, repeat_of) in [([3, 4], None, None), ([5, 6], Some("july"), Some("june"))] {
+        let payout = build_payout(amounts, name, repeat_of);
+        pay_first_row(&payout, amounts[0]).await;
+        payout.look_up().await.unwrap().pay().await.unwrap();
+    }
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3, 4, 5, 6]);
+
+    // Another payout has taken the name, or the rows, since the recovery.
+    for (amounts, name) in [([7, 8], "may"), ([1, 2], "august")] {
+        let payout = build_payout(amounts, Some(name), None);
+        pay_first_row(&payout, amounts[0]).await;
+        let result = payout.look_up().await.map(drop);
+        assert!(
+            matches!(&result, Err(PayoutError::Api(error))
+                if error.is_retriable() && error.message.contains("1 of its rows")),
+            "{result:?}"
+        );
+    }
 }

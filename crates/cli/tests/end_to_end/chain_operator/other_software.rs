@@ -168,6 +168,10 @@ async fn example_chain_exchanges_tokens_and_never_equivocates() {
     assert!(
         example.run(&example.format_withdrawal(1, 31)).unwrap_err().contains("another withdrawal")
     );
+    let key_text = fs::read(root.join(&example.key_file)).unwrap();
+    let result = example.run(&withdrawal.replace("1.proof", &example.key_file));
+    assert!(result.unwrap_err().contains("holds no proof"));
+    assert_eq!(fs::read(root.join(&example.key_file)).unwrap(), key_text);
     assert!(example.run(&example.format_withdrawal(2, 71)).unwrap_err().contains("than it holds"));
     assert!(example.run(&format!("lost balance {TOKEN}")).unwrap_err().contains("prevent a fork"));
     example.wait_for_balance("70");
