@@ -14,4 +14,4 @@ checkpoint and one that is ahead. So has a leader after an outage during which o
 error, `status` reports `time_lag`, and `set-time` ends the wait.
 
 **Tests.** `a_fast_clock_beside_a_dead_replica_delays_no_operation` and the script both failed without the fix.
-`a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_history` needs an undecided time, so its clock now jumps after the replica has died. Its assertions are unchanged.
+`a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_history` now gets `EXPIRED` at once, so it has a second case with an undecided time, whose clock jumps after the replica has died.

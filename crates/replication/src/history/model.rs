@@ -3,6 +3,7 @@
 //!
 //! Raft is coarser than in `gate::model`: an election and an append are each one synced step.
 
+use buttonwood_protocol::PublicKey;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::{
@@ -134,6 +135,8 @@ enum Weakening {
     NoIrrevocableMark,
     /// An upgraded group stays in the history of all released data.
     NoUpgradeHistory,
+    /// A history discards only its ancestors, so a sibling counts as unrelated.
+    NoSiblingRule,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +148,9 @@ enum Start {
     /// The group has committed an irrevocable entry since then. Some backups are of a history that a
     /// recovery by release 0.2.0 has discarded, with the same log ids for other entries.
     Upgraded,
+    /// The group runs in the second of two recoveries from one backup, and each replica has an original
+    /// disk of the first. With `is_ordered`, the second has retired the aggregator key of the first.
+    Sibling { is_ordered: bool },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -353,6 +359,24 @@ impl Bounds {
                 backups.extend(logs.map(|log| Disk::build_backup(&legacy, log)));
                 Group::start(backups, Some(leader))
             }
+            Start::Sibling { is_ordered } => {
+                let build_backup = |root_id, id: u8, keys: &[u8]| {
+                    let root = legacy.create_branch(root_id, None);
+                    let mut history = root.create_branch(id.into(), Log(vec![FIRST]).get_last_id());
+                    history.mark_irrevocable(LogId { term: 2, index: 1 });
+                    let keys = Vec::from_iter(keys.iter().map(|key| PublicKey([*key; 32])));
+                    assert!(history.record_aggregator_keys(&keys));
+                    Disk::build_backup(&history, &[FIRST, (2, 100 + id)])
+                };
+                let is_unrelated = self.weakening == Some(Weakening::NoSiblingRule);
+                let first =
+                    build_backup(10 + u64::from(is_unrelated), ORIGINAL_HISTORY_ID as u8, &[0, 1]);
+                let disk = Group::start(vec![first], None).processes[0].copy_disk();
+                let second = build_backup(10, 2, if is_ordered { &[0, 1, 2] } else { &[0, 2] });
+                let mut group = Group::start(vec![second], Some(leader));
+                group.processes.iter_mut().for_each(|it| it.original_disk = Some(disk.clone()));
+                group
+            }
         }
     }
 }
@@ -362,7 +386,7 @@ impl Model for Bounds {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Group> {
-        if self.is_irrevocable {
+        if self.is_irrevocable && self.start == Start::Current {
             // Without an entry that replica 2 lacks, the original disks would join its history.
             let mut group = self.build_initial_group(0);
             group.processes[..2].iter_mut().for_each(|process| process.log.0.push((1, u8::MAX)));
@@ -424,8 +448,11 @@ impl Model for Bounds {
         let mut properties = vec![
             Property::always(NEVER_MERGED, |_, group: &Group| !group.has_merged),
             Property::always(NEVER_OVERWRITTEN, |_, group: &Group| !group.has_overwritten),
-            Property::sometimes(RECOVERY, |_, group: &Group| group.has_recovered()),
         ];
+        if !matches!(self.start, Start::Sibling { .. }) {
+            properties
+                .push(Property::sometimes(RECOVERY, |_, group: &Group| group.has_recovered()));
+        }
         if self.is_irrevocable {
             let condition = |_: &Self, group: &Group| !group.has_ignored_later_entry;
             properties.push(Property::always(NEVER_RESUMED, condition));
@@ -517,4 +544,14 @@ fn a_recovery_during_an_upgrade_is_safe() {
     let faults = &[Fault::Restore(0), Fault::Restore(1), Fault::Restore(0)];
     assert_safe_only_without(Bounds { faults, ..bounds }, &[Weakening::NoHistories]);
     assert_safe_only_without(Bounds { faults: &faults[..2], max_creation_count: 2, ..bounds }, &[]);
+}
+
+#[test]
+fn two_disks_of_an_earlier_recovery_stay_stopped_only_if_siblings_are_compared() {
+    for is_ordered in [true, false] {
+        let (start, faults) =
+            (Start::Sibling { is_ordered }, &[Fault::PutBack(0), Fault::PutBack(1)]);
+        let bounds = Bounds { start, faults, is_irrevocable: true, ..BOUNDS };
+        assert_safe_only_without(bounds, &[Weakening::NoSiblingRule]);
+    }
 }

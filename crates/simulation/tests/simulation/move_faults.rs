@@ -108,6 +108,7 @@ fn try_disk_loss(started: StartedMove, group: GroupId, delay: Duration) -> bool 
     let (lagging_machines, other_machines) =
         (cluster.list_machines(&[peers[0]]), cluster.list_machines(&[replica, peers[1]]));
     let directory = cluster.open_deployment().get_node_directory(replica);
+    assert!(directory.exists(), "the switch has preceded the fault, after a delay of {delay:?}");
     let deadline = cluster.simulation.get_elapsed() + 5 * SECOND;
     while directory.exists() && cluster.simulation.get_elapsed() < deadline {
         // The start of a new machine heals the network.

@@ -267,6 +267,13 @@ fn a_claim_under_a_lost_checkpoint_halts_the_aggregator_and_is_not_certified() {
 
 #[test]
 fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_history() {
+    // The dead replica's last sample outvotes a clock that was slow by then.
+    resend_refusal_beside_slow_clock(true, ErrorCode::Expired);
+    resend_refusal_beside_slow_clock(false, ErrorCode::Unavailable);
+}
+
+/// Requires `expected_code` while one of the restored aggregator's replicas is dead, and then `EXPIRED`.
+fn resend_refusal_beside_slow_clock(is_slow_from_start: bool, expected_code: ErrorCode) {
     let (cluster, group) = (&mut Cluster::start(Configuration::new(5)), GroupId::Aggregator);
     let [payment, _, creation] = &sign_token_operations(cluster, 100_000);
     assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::InsufficientBalance));
@@ -274,6 +281,7 @@ fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_histo
     cluster.simulation.run_for(120 * SECOND);
 
     backups.iter().for_each(write_restore_marker);
+    set_clock_offsets(cluster, [if is_slow_from_start { -3_600_000 } else { 0 }, 0, 0]);
     swap_disks(cluster, group, &backups);
     cluster.run_as_operator("waiting for the halt", |client| async move {
         assert_eq!(client.call_aggregator(GetRecoveryStatus).await.halt, Some(Halt::Restored));
@@ -281,7 +289,7 @@ fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_histo
     cluster.simulation.run_for(2 * SECOND);
     let stopped_machine = list_aggregator_machines(cluster)[2];
     cluster.simulation.fail_machine(stopped_machine, Failure::PowerLoss);
-    // The others' samples of its clock expire, and this jump keeps them from extrapolating one.
+    // The others' samples of its clock expire, and a jump now keeps them from extrapolating one.
     set_clock_offsets(cluster, [-3_600_000, 0, 0]);
     cluster.simulation.run_for(35 * SECOND);
     cluster.run_as_operator("accepting the loss", |client| async move {
@@ -294,7 +302,7 @@ fn a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_histo
     let result = cluster.run_as_operator("submitting", |client| async move {
         client.retry_call(SOURCE, call).await.unwrap().remove(0)
     });
-    assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::Unavailable));
+    assert_eq!(result.err().map(|error| error.code), Some(expected_code));
 
     cluster.restart_machine(stopped_machine);
     assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::Expired));
