@@ -21,6 +21,9 @@ checksums. Its state can then be exported, and the usual rebuilds finish. A firs
 **Still open.** A deleted table, a damaged manifest, two blocks of one stripe, or damage before the parity is written, on all three replicas.
 `storage/three_damaged_tables.py --delete` shows the first. The damaged files and the logs are kept, and the way out is a backup.
 
+Two more repairs of that case were considered, and neither was built. Replaying from the genesis needs a log that was never purged, which lasts about a minute under load.
+Dropping a lost table would bring older values of its keys back, such as an unclaimed position.
+
 **Tests.** `three_replicas_with_damaged_tables_are_repaired`, `parity_restores_one_block_of_each_stripe_and_changes_nothing_else` and
 `a_start_removes_the_parity_of_deleted_tables`. The script now restarts a replica once: one whose start reads its corrupt block exits, as documented, and
 stayed down. With that change it still fails without the fix.

@@ -10,4 +10,4 @@
 
 **Tests.** `entries_that_two_restores_in_turn_have_lost_stay_on_an_original_disk` and
 `a_group_continues_from_its_last_disk_despite_faults_during_its_gate`, in `crates/replication/tests/group`. No test resumes a
-memory snapshot.
+memory snapshot, and none was tried on the executables: it needs a virtual machine, or a checkpoint of a process with its sockets and io_uring.

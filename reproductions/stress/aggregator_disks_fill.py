@@ -1,6 +1,7 @@
 """ISO-11: the aggregator's three disks fill under load. Transfers must settle once, soon after space returns.
 
-`--all-nodes` puts every node of a host on its disk. `--control` fills no disk.
+`--all-nodes` puts every node of a host on its disk. `--no-exits` also requires that no process has exited.
+`--control` fills no disk.
 """
 
 import sys
@@ -51,6 +52,8 @@ def fill_disks(network, is_control):
     balance = network.get_balance_or_error(1, 1, 5)
     exit_code, result = network.run_command("deploy", "wait", "--timeout-seconds", 25)
     log("`deploy wait`:", exit_code, str(result)[:900])
+    if crashes and "--no-exits" in sys.argv:
+        return False, f"expected no process to exit; got {len(crashes)} lines of panics or failed starts"
     return delay < 20 and balance == INITIAL_BALANCE + len(receipt_times) and exit_code == 0, (
         f"expected a receipt within 20 s of space returning and a balance of {INITIAL_BALANCE + len(receipt_times)}, "
         f"got {delay:.1f} s and {balance}; `deploy wait` exited with {exit_code}"

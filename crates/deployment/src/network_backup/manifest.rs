@@ -23,7 +23,9 @@ use buttonwood_transport::Endpoint;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
-use crate::backup::{BackupError, ObjectDirectory, run_isolated, unpack_backup};
+use super::trial_thread::run_trial_step;
+use crate::backup::{BackupError, ObjectDirectory, unpack_backup};
+use crate::error::IoContext;
 use crate::files::{BACKUP_MANIFEST, CHAIN_GENESIS, PUBLIC_MODE, replace_file};
 use crate::{ConfigErrorCode, Deployment, DeploymentError};
 
@@ -98,15 +100,17 @@ impl BackupFiles {
         inspect: impl AsyncFnOnce(&DataDirectory) -> Result<T, String> + Send + 'static,
     ) -> Result<(Hash, T), BackupError> {
         let _slot = self.trial_slots.acquire().await;
-        let (path, parent) =
-            (get_group_path(&self.directory, group), self.scratch_directory.clone());
+        // It also removes the files of a step that has panicked.
+        let scratch = tempfile::TempDir::with_prefix_in(".restore-", &self.scratch_directory);
+        let scratch = scratch.with_path("write in", &self.scratch_directory)?;
+        let (path, parent) = (get_group_path(&self.directory, group), scratch.path().to_owned());
         if !path.exists() {
             return Err(BackupError::Invalid(format!("{} is missing", path.display())));
         }
         let identity =
             DirectoryIdentity { network: self.network, node: NodeId::Replica { group, index: 0 } };
         let trial =
-            run_isolated(async move || unpack_backup(&path, identity, &parent).await).await?;
+            run_trial_step(async move || unpack_backup(&path, identity, &parent).await).await?;
         trial.summary.check_hash(expected_hash)?;
         match source {
             ObjectSource::Backup => trial.objects.verify_objects(&trial.cold_segments).await?,
@@ -119,7 +123,7 @@ impl BackupFiles {
                     .await?
             }
         }
-        run_isolated(async move || {
+        run_trial_step(async move || {
             // The closure takes the temporary directory too, which has to outlive the inspection.
             let trial = &trial;
             let value = inspect(&trial.data_directory).await.map_err(BackupError::Invalid)?;

@@ -5,6 +5,7 @@ mod cut_check;
 mod manifest;
 mod restore;
 mod source_file;
+mod trial_thread;
 
 pub use self::manifest::{NetworkBackup, NetworkBackupReport};
 pub use self::restore::RestoreOutcome;

@@ -1,0 +1,14 @@
+# R15: sizes without a bound
+
+**Found by** models that read the code or earlier measurements. Each figure is from one run on a busy machine.
+
+| Suspicion | Attempt | Result |
+|---|---|---|
+| A store's response | `storage/endless_store_response.py` | **Shown:** a replica read all of 1 GiB, as an error page and as a range. It now reads the requested range and 64 KiB more. Test: `an_oversized_response_is_not_read_to_its_end`. |
+| A TypeScript message | A local server sent 256 MiB as one response, and as one stream message | **Shown.** The SDK now refuses over 80 MiB, as Rust's does, at the cost of one more stream for each response. Tests: `an oversized response is refused` and its twin. |
+| `claim_batch` | `claim` with 20,000 positions, each a bundle | Not shown: all were credited in 6.2 s, with 268 MiB. Its memory follows the caller's own list. |
+| 1,024 large log entries | A follower was paused for 45 s under 1.3 million exits, and then applied the backlog of about 700 entries | Not shown: its peak was 95 MiB, and the leader's 132 MiB. openraft still loads up to 1,024 entries at once, and has no setting for that. |
+| 1.6 to 2 MiB an hour for each replica | None: it needs a run of many hours | Unknown |
+| 18 to 24 GiB in `skew_clocks` runs | None: it needs 300 chains on an idle machine | Unknown. Those runs have the nodes inside the benchmark's executable. |
+
+The three tests failed without their fixes.
