@@ -9,7 +9,7 @@ import subprocess
 import sys
 import zlib
 
-from harness import BINARY, IS_CONTROL, Cluster, HarnessError, Node, poll_until, run_test, wait_until
+from harness import BINARY, IS_CONTROL, Cluster, HarnessError, Node, run_test, wait_until
 from protocol import MANUAL
 
 HEADER_BYTES = 8
