@@ -1,12 +1,11 @@
 //! Stops a chain's new operations and claims before it fills a disk that it shares with others.
 //!
-//! Each replica measures its own disk. While that is under pressure it tells its peers, so whichever
-//! replica leads knows. Otherwise nothing is sent. See `journal/disk-guard.md`.
+//! Each replica measures its own disk. While that is low it tells its peers, so whichever
+//! replica leads knows. Otherwise it only asks them once at its start. See `journal/disk-guard.md`.
 
 mod catch_up;
 mod pressure;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use self::catch_up::CatchUpTracker;
 use self::pressure::{
-    DiskPressure, GrowthBaseline, compute_check_interval, describe_refusal, is_low,
+    ClaimBudget, DiskPressure, GrowthBaseline, compute_check_interval, describe_refusal, is_low,
 };
 use crate::sequencer::Chain;
 
@@ -35,11 +34,13 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// In the data directory while its disk is low, so that a restart does not renew the allowance.
 const BASELINE_FILE: &str = "disk-baseline";
 
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+/// What [`BASELINE_FILE`] holds.
+type StoredBaseline = (GrowthBaseline, ClaimBudget);
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct DiskReport {
     pressure: Option<DiskPressure>,
-    /// See [`GrowthBaseline::compute_claim_limit`].
-    claim_limit: Option<u64>,
+    budget: Option<ClaimBudget>,
 }
 
 struct DiskPressureService;
@@ -47,10 +48,12 @@ struct DiskPressureService;
 impl Service for DiskPressureService {
     const ID: u8 = 75;
     const NAME: &str = "disk-pressure";
-    type Request = DiskReport;
-    type Response = ();
-    const MAX_REQUEST_BYTES: usize = 64;
-    const MAX_RESPONSE_BYTES: usize = 64;
+    /// The client's report, which returns with the server's counts. `None` asks for the server's report.
+    type Request = Option<DiskReport>;
+    type Response = Option<DiskReport>;
+    /// A source takes 12 bytes.
+    const MAX_REQUEST_BYTES: usize = 256 << 10;
+    const MAX_RESPONSE_BYTES: usize = Self::MAX_REQUEST_BYTES;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         client.get_chain().is_some() && client.get_chain() == server.get_chain()
@@ -61,29 +64,29 @@ impl Service for DiskPressureService {
 pub struct DiskGuard {
     /// Each replica's latest report, with its time.
     reports: Mutex<[Option<(DiskReport, Instant)>; REPLICA_COUNT as usize]>,
-    /// By source, the claims that this replica has sequenced under the present claim limit.
-    claim_counts: Mutex<BTreeMap<ChainId, u64>>,
 }
 
 impl DiskGuard {
     /// Returns why the chain takes no new operations or claims.
     pub fn get_problem(&self) -> Option<String> {
-        describe_refusal(&self.list_reports().map(|report| report.pressure))
+        describe_refusal(&self.map_reports(|report| report.pressure))
     }
 
     /// Counts the claims of a committed epoch.
-    pub fn record_claims(&self, sources: impl Iterator<Item = ChainId>) {
-        let mut counts = self.claim_counts.lock();
-        match self.get_claim_limit() {
-            Some(_) => sources.for_each(|source| *counts.entry(source).or_default() += 1),
-            None => counts.clear(),
+    pub fn record_claims(&self, sources: impl Iterator<Item = ChainId> + Clone) {
+        let mut reports = self.reports.lock();
+        let reports = reports.iter_mut().flatten().filter(|(_, time)| is_current(*time));
+        for budget in reports.filter_map(|(report, _)| report.budget.as_mut()) {
+            sources.clone().for_each(|source| budget.record_claim(source));
         }
     }
 
     /// Fails if `source` has used its share of a low disk.
     pub fn check_source(&self, chain: ChainId, source: ChainId) -> Result<(), ApiError> {
-        let count = self.claim_counts.lock().get(&source).copied().unwrap_or(0);
-        if self.get_claim_limit().is_none_or(|limit| count <= limit) {
+        let is_exceeded = |report: &DiskReport| {
+            report.budget.as_ref().is_some_and(|budget| budget.is_exceeded_by(source))
+        };
+        if !self.map_reports(is_exceeded).contains(&true) {
             return Ok(());
         }
         let message = format!(
@@ -92,14 +95,14 @@ impl DiskGuard {
         Err(ApiError::new(ErrorCode::ChainStopped, message))
     }
 
-    fn get_claim_limit(&self) -> Option<u64> {
-        self.list_reports().iter().filter_map(|report| report.claim_limit).min()
-    }
-
-    fn list_reports(&self) -> [DiskReport; REPLICA_COUNT as usize] {
-        self.reports.lock().map(|report| {
-            let report = report.filter(|(_, time)| time.elapsed() < REPORT_LIFETIME);
-            report.map(|(report, _)| report).unwrap_or_default()
+    /// By replica index, with the default for a replica without a current report.
+    fn map_reports<T: Default>(
+        &self,
+        read: impl Fn(&DiskReport) -> T,
+    ) -> [T; REPLICA_COUNT as usize] {
+        self.reports.lock().each_ref().map(|report| {
+            let report = report.as_ref().filter(|(_, time)| is_current(*time));
+            report.map(|(report, _)| read(report)).unwrap_or_default()
         })
     }
 
@@ -109,24 +112,60 @@ impl DiskGuard {
         Err(ApiError::new(ErrorCode::ChainStopped, message))
     }
 
-    fn record_pressure(&self, replica: NodeId, report: DiskReport) {
-        if let NodeId::Replica { index, .. } = replica
-            && let Some(latest) = self.reports.lock().get_mut(usize::from(index))
-        {
-            *latest = Some((report, Instant::now()));
+    /// Returns the report with the claims that this replica has counted or heard of.
+    fn record_pressure(&self, replica: NodeId, mut report: DiskReport) -> Option<DiskReport> {
+        let NodeId::Replica { index, .. } = replica else { return None };
+        let mut reports = self.reports.lock();
+        let latest = reports.get_mut(usize::from(index))?;
+        report.merge_counts(latest.as_ref().and_then(|(previous, _)| previous.budget.as_ref()));
+        Some(latest.insert((report, Instant::now())).0.clone())
+    }
+
+    fn get_report(&self, replica: NodeId) -> Option<DiskReport> {
+        let NodeId::Replica { index, .. } = replica else { return None };
+        self.map_reports(|report| Some(report.clone())).get_mut(usize::from(index))?.take()
+    }
+}
+
+impl DiskReport {
+    fn merge_counts(&mut self, other: Option<&ClaimBudget>) {
+        if let Some((budget, other)) = self.budget.as_mut().zip(other) {
+            budget.merge_counts(other);
         }
     }
+}
+
+fn is_current(report_time: Instant) -> bool {
+    report_time.elapsed() < REPORT_LIFETIME
 }
 
 /// Runs forever. `data_path` is the replica's data directory.
 pub async fn run_disk_guard(chain: Arc<Chain>, data_path: PathBuf) {
     let server = chain.clone();
     let handle_report = move |peer: Arc<NodeRecord>, report| {
-        server.disk_guard.record_pressure(peer.node, report);
-        std::future::ready(())
+        std::future::ready(match report {
+            Some(report) => server.disk_guard.record_pressure(peer.node, report),
+            None => server.disk_guard.get_report(server.context.endpoint.get_node_id()),
+        })
     };
     let reports = serve_rpc::<DiskPressureService>(&chain.context.endpoint, handle_report);
-    tokio::join!(reports, watch_disk(&chain, data_path));
+    tokio::join!(reports, watch_disk(&chain, data_path), fetch_reports(&chain));
+}
+
+fn build_clients(chain: &Chain) -> Vec<RpcClient<DiskPressureService>> {
+    let endpoint = &chain.context.endpoint;
+    let peers = list_replicas(GroupId::Chain(chain.id)).filter(|it| *it != endpoint.get_node_id());
+    peers.map(|peer| RpcClient::new(endpoint, peer)).collect()
+}
+
+/// A restarted replica can lead before its peers' next reports, and would then take a stopped source's
+/// whole backlog. A peer that starts later reports at once.
+async fn fetch_reports(chain: &Chain) {
+    let fetch_report = async |peer: RpcClient<DiskPressureService>| {
+        let report = peer.call(&None, REPORT_TIMEOUT).await.ok()??;
+        chain.disk_guard.record_pressure(peer.get_node_id(), report)
+    };
+    join_all(build_clients(chain).into_iter().map(fetch_report)).await;
 }
 
 async fn watch_disk(chain: &Chain, data_path: PathBuf) {
@@ -134,8 +173,8 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
     let own_node = endpoint.get_node_id();
     let baseline_path = data_path.join(BASELINE_FILE);
     let mut stored_baseline = read_baseline(host, &baseline_path).await;
-    let (mut baseline, mut previous_report, mut peers) =
-        (stored_baseline, DiskReport::default(), None);
+    let (mut baseline, budget) = stored_baseline.clone().unzip();
+    let (mut previous_report, mut peers) = (DiskReport { pressure: None, budget }, None);
     let mut catch_up = CatchUpTracker::default();
     loop {
         // Before the measurements, so that a catch-up that ends during them leaves no baseline.
@@ -154,8 +193,8 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
                 }
                 let mut assessed = baseline;
                 report.pressure = GrowthBaseline::assess_disk(&mut assessed, space, stored_bytes);
-                report.claim_limit =
-                    assessed.and_then(|it| it.compute_claim_limit(space, stored_bytes));
+                report.budget = assessed.map(|it| it.compute_claim_budget(space, stored_bytes));
+                report.merge_counts(previous_report.budget.as_ref());
                 if has_all_data {
                     baseline = assessed;
                 }
@@ -163,15 +202,9 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
             None if space.is_none() => {}
             None => (baseline, peers) = (None, None),
         }
-        if baseline != stored_baseline {
-            match write_baseline(host, &baseline_path, baseline).await {
-                Ok(()) => stored_baseline = baseline,
-                Err(error) => tracing::debug!(%error, "cannot store the disk's baseline yet"),
-            }
-        }
-        let previous = std::mem::replace(&mut previous_report, report);
-        let (pressure, limits_claims) = (report.pressure, report.claim_limit.is_some());
-        if (previous.pressure, previous.claim_limit.is_some()) != (pressure, limits_claims) {
+        let (pressure, limits_claims) = (report.pressure, report.budget.is_some());
+        if (previous_report.pressure, previous_report.budget.is_some()) != (pressure, limits_claims)
+        {
             tracing::warn!(
                 ?pressure,
                 limits_claims,
@@ -180,20 +213,31 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
             );
         }
         if report != DiskReport::default() {
-            chain.disk_guard.record_pressure(own_node, report);
-            let peers = peers.get_or_insert_with(|| {
-                let nodes = list_replicas(GroupId::Chain(chain.id)).filter(|it| *it != own_node);
-                Vec::from_iter(nodes.map(|it| RpcClient::<DiskPressureService>::new(endpoint, it)))
-            });
+            let request = chain.disk_guard.record_pressure(own_node, report.clone());
+            let peers = peers.get_or_insert_with(|| build_clients(chain));
             // A peer that misses this report gets the next.
-            join_all(peers.iter().map(|peer| peer.call(&report, REPORT_TIMEOUT))).await;
+            let replies =
+                join_all(peers.iter().map(|peer| peer.call(&request, REPORT_TIMEOUT))).await;
+            for known in replies.into_iter().flatten().chain([request]).flatten() {
+                report.merge_counts(known.budget.as_ref());
+            }
+        }
+        if space.is_some() {
+            let current = baseline.zip(report.budget.clone());
+            if current != stored_baseline {
+                match write_baseline(host, &baseline_path, current.clone()).await {
+                    Ok(()) => stored_baseline = current,
+                    Err(error) => tracing::debug!(%error, "cannot store the disk's baseline yet"),
+                }
+            }
+            previous_report = report;
         }
         sleep(space.map_or(REPORT_LIFETIME, compute_check_interval)).await;
     }
 }
 
 /// Returns `None` for an unreadable file too. That allows one more eighth of what is available.
-async fn read_baseline(host: &Host, path: &Path) -> Option<GrowthBaseline> {
+async fn read_baseline(host: &Host, path: &Path) -> Option<StoredBaseline> {
     let (file_system, path) = (host.get_file_system().clone(), path.to_owned());
     decode(&host.run_blocking(move || file_system.read_file(&path)).await.ok()??).ok()
 }
@@ -201,7 +245,7 @@ async fn read_baseline(host: &Host, path: &Path) -> Option<GrowthBaseline> {
 async fn write_baseline(
     host: &Host,
     path: &Path,
-    baseline: Option<GrowthBaseline>,
+    baseline: Option<StoredBaseline>,
 ) -> io::Result<()> {
     let (file_system, path) = (host.get_file_system().clone(), path.to_owned());
     let write = move || match baseline {

@@ -1,8 +1,10 @@
 //! Decides whether a replica fills its disk, and whether its chain must therefore refuse new work.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::ChainId;
 use buttonwood_runtime::DiskSpace;
 
 /// A disk is *low* while less than this share of it is available.
@@ -67,17 +69,55 @@ impl GrowthBaseline {
         (available_bytes < compute_reserve(size_bytes)).then_some(DiskPressure::Exhausted)
     }
 
-    /// Once half of the allowance is used, returns how many claims fit in the rest. A source that has added
-    /// as many since then is stopped, so each leaves a share to the others and to the chain's own users.
-    pub fn compute_claim_limit(&self, space: DiskSpace, stored_bytes: u64) -> Option<u64> {
+    /// Returns a budget in which no claim is counted yet.
+    pub fn compute_claim_budget(&self, space: DiskSpace, stored_bytes: u64) -> ClaimBudget {
         let allowance_bytes = self.compute_allowance(space.size_bytes);
         let remaining_bytes =
             allowance_bytes.saturating_sub(stored_bytes.saturating_sub(self.stored_bytes));
-        (remaining_bytes < allowance_bytes / 2).then_some(remaining_bytes / STORED_CLAIM_BYTES)
+        ClaimBudget {
+            baseline_id: (self.available_bytes, self.stored_bytes),
+            total_count: allowance_bytes / STORED_CLAIM_BYTES,
+            remaining_count: remaining_bytes / STORED_CLAIM_BYTES,
+            used_counts: BTreeMap::new(),
+        }
     }
 
     fn compute_allowance(&self, size_bytes: u64) -> u64 {
         self.available_bytes.max(compute_reserve(size_bytes)) / ALLOWANCE_DIVISOR
+    }
+}
+
+/// One replica's allowance in claims, and what each source has used of it.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClaimBudget {
+    baseline_id: (u64, u64),
+    total_count: u64,
+    /// As of the replica's last flush.
+    remaining_count: u64,
+    used_counts: BTreeMap<ChainId, u64>,
+}
+
+impl ClaimBudget {
+    pub fn record_claim(&mut self, source: ChainId) {
+        *self.used_counts.entry(source).or_default() += 1;
+    }
+
+    /// Only the sequencer adds to the counts, so the higher of two is the later.
+    pub fn merge_counts(&mut self, other: &Self) {
+        if self.baseline_id == other.baseline_id {
+            for (source, count) in &other.used_counts {
+                let used_count = self.used_counts.entry(*source).or_default();
+                *used_count = (*used_count).max(*count);
+            }
+        }
+    }
+
+    /// Returns whether `source` has used more than is left. So each leaves a share to the others and to
+    /// the chain's own users.
+    pub fn is_exceeded_by(&self, source: ChainId) -> bool {
+        // The counts include the claims that no flush has measured yet.
+        let unused_count = self.total_count.saturating_sub(self.used_counts.values().sum());
+        self.used_counts.get(&source) > Some(&self.remaining_count.min(unused_count))
     }
 }
 
@@ -127,6 +167,20 @@ mod tests {
     #[test]
     fn a_large_replica_that_hardly_grows_is_not_blamed() {
         assert_eq!(list_pressures([(80, 800), (2, 801), (0, 801)]), [None, None, Some(Exhausted)]);
+    }
+
+    #[test]
+    fn a_source_stops_at_half_of_the_allowance_before_any_flush() {
+        let space =
+            DiskSpace { size_bytes: 10_000_000, available_bytes: 800 * STORED_CLAIM_BYTES * 8 };
+        let mut baseline = None;
+        GrowthBaseline::assess_disk(&mut baseline, space, 0);
+        let mut budget = baseline.unwrap().compute_claim_budget(space, 0);
+        let accepted_count = (0..).position(|_| {
+            budget.record_claim(ChainId(1));
+            budget.is_exceeded_by(ChainId(1))
+        });
+        assert_eq!((accepted_count, budget.is_exceeded_by(ChainId(2))), (Some(400), false));
     }
 
     #[test]

@@ -167,3 +167,32 @@ fn a_source_that_fills_its_destinations_disk_stops_only_its_own_claims() {
     set_available_bytes(&mut cluster, replica, DISK_BYTES / 2);
     assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 12_000);
 }
+
+#[test]
+fn neither_a_failover_nor_a_restart_renews_a_stopped_sources_share() {
+    let mut cluster = start_cluster();
+    let (group, replica) = (GroupId::Chain(DESTINATION), find_follower(&mut cluster, DESTINATION));
+    set_available_bytes(&mut cluster, replica, DISK_BYTES / 11);
+    let send_exits = |cluster: &mut Cluster| {
+        for _ in 0..40 {
+            cluster.run_as_operator("withdrawing", |client| async move {
+                let withdrawal = sign_withdrawal(&client, 100, ClaimMode::Automatic);
+                client.submit_operations(vec![withdrawal]).await
+            });
+            cluster.simulation.run_for(SECOND / 4);
+        }
+        cluster.run_as_operator("reading the credits", |client| async move {
+            let call = buttonwood_messages::chain::GetCertificate { height: None };
+            client.retry_call(DESTINATION, call).await.unwrap().header.nullifier_root
+        })
+    };
+    let expected_root = send_exits(&mut cluster);
+    let leader = cluster.wait_for_leader(group);
+    for nodes in [vec![leader], Vec::from_iter(list_replicas(group))] {
+        nodes.iter().for_each(|node| cluster.restart_machine(cluster.get_machine(*node)));
+        // A simulated restart resets the disk's reported space.
+        set_available_bytes(&mut cluster, replica, DISK_BYTES / 11);
+        assert_eq!(send_exits(&mut cluster), expected_root, "after a restart of {nodes:?}");
+    }
+    transfer_locally(&mut cluster, DESTINATION);
+}
