@@ -28,3 +28,6 @@ Test: `copies_from_another_gateway_leave_half_of_the_allowance`.
 
 Later, old calls got a separate allowance of 50 a second and 1 at once, so they take nothing from current calls. The test is now
 `copies_from_another_gateway_leave_the_whole_allowance`. A chain can thus have 5 calls at the hub. Copies are still answered, so the script still fails.
+
+A nonce table at the aggregator's leader, which all gateways share, was considered and not built. A gateway would have to charge a copy before it could ask, so the allowance would gain nothing,
+and the table would be lost at each change of leader.

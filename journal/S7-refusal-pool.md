@@ -8,3 +8,13 @@ Each address got a share of what was free, so about 50 filled a pool. Each pool 
 A record must last as long as its signature, so a whole fix needs a limit on `valid_until_ms`, which would break released clients.
 
 **Cost.** Up to 15 MB more in a sequencer, by calculation. **Test.** `unfunded_senders_leave_records_to_funded_ones`.
+
+## Why the funded case stays open
+
+These were weighed by reading, and none was built. A funded party can make any number of signings that look like honest overdrafts, and each final answer needs a record until it expires.
+
+| Option | Why not |
+|---|---|
+| A share for each wallet, or by balance | The same funds can pass through any number of wallets |
+| Summarizing evicted records by bucket, as after a recovery | A record for 100 years would then hold back the valid transfers of its bucket |
+| Keeping further records only on disk | It would work, since a funded wallet can already add ids for ever. It needs a look-up for every operation, and changes to expiry, rewinds and backups. A mistake there breaks P7, whereas a full pool only gives retriable errors. |
