@@ -10,6 +10,9 @@ Beside 20 clients that exhausted the exit quota, a withdrawal of 1,000 outputs h
 
 The script's withdrawal now takes 42.0 s.
 
+A later tester showed with `hub/small_withdrawals_starve_large_one.py` that the client's own small withdrawal left too little of its reservation, so the large one was queued again, for ever.
+A reservation now keeps the size of the largest refused withdrawal until its client has made as many exits. A turn can thus take up to twice its size.
+
 **Limit.** The wait is that of an equal share, so it grows with the number of addresses.
 
-**Tests.** `large_withdrawal_waits_only_until_an_equal_share_covers_it` and `exits_during_a_removed_reservation_count_only_for_earlier_ones`.
+**Tests.** `large_withdrawal_waits_only_until_an_equal_share_covers_it`, `small_withdrawal_leaves_its_clients_reservation_to_the_large_one` and `exits_during_a_removed_reservation_count_only_for_earlier_ones`.

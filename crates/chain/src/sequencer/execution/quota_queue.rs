@@ -28,6 +28,8 @@ pub struct QuotaQueue {
 struct Reservation {
     client: ClientId,
     exit_count: u64,
+    /// The largest refused withdrawal. The client's smaller ones do not reduce the reservation below it.
+    output_count: u64,
     expires_at: Instant,
     /// Each client's exits between the creation of this reservation and that of the next.
     used_counts: ExitCounts,
@@ -71,7 +73,7 @@ impl QuotaQueue {
     /// Returns the exits that `client` must leave to another.
     pub fn get_reserved_count(&self, client: ClientId) -> u64 {
         let first = self.reservations.front().filter(|_| self.get_remaining_count(client) == 0);
-        first.map_or(0, |first| self.get_remaining_count(first.client))
+        first.map_or(0, |first| self.get_remaining_count(first.client).max(first.output_count))
     }
 
     pub fn record_exits(&mut self, client: ClientId, exit_count: u64) {
@@ -83,7 +85,7 @@ impl QuotaQueue {
     }
 
     /// Reserves `output_count` exits, and at least half a second of `quota`. A client that needs more
-    /// than its reservation has left goes to the end of the queue.
+    /// than it has reserved goes to the end of the queue.
     pub fn record_refusal(
         &mut self,
         client: ClientId,
@@ -93,12 +95,10 @@ impl QuotaQueue {
     ) {
         let expires_at = now + RESERVATION_TIMEOUT;
         if let Some(index) = self.reservations.iter().position(|it| it.client == client) {
-            let remaining_count = match index {
-                0 => self.get_remaining_count(client),
-                _ => self.reservations[index].exit_count,
-            };
-            if output_count <= remaining_count {
-                self.reservations[index].expires_at = expires_at;
+            let reservation = &mut self.reservations[index];
+            if output_count <= reservation.exit_count {
+                reservation.output_count = reservation.output_count.max(output_count);
+                reservation.expires_at = expires_at;
                 return;
             }
             self.remove_reservation(index);
@@ -110,6 +110,7 @@ impl QuotaQueue {
             self.reservations.push_back(Reservation {
                 client,
                 exit_count,
+                output_count,
                 expires_at,
                 used_counts,
             });
@@ -147,6 +148,18 @@ mod tests {
         queue.record_refusal(ClientId(0), 2, QUOTA, now);
         queue.record_exits(ClientId(0), 50);
         assert_eq!(list_reserved_counts(&queue), [50, 0, 0]);
+    }
+
+    #[test]
+    fn small_withdrawal_leaves_its_clients_reservation_to_the_large_one() {
+        let (mut queue, now) = (QuotaQueue::default(), Instant::now());
+        queue.record_refusal(ClientId(0), 200, QUOTA, now);
+        queue.record_exits(ClientId(1), 200);
+        queue.record_exits(ClientId(0), 1);
+        queue.record_refusal(ClientId(0), 200, QUOTA, now);
+        assert_eq!(list_reserved_counts(&queue), [0, 200, 0]);
+        queue.record_exits(ClientId(0), 200);
+        assert_eq!(list_reserved_counts(&queue), [0; 3]);
     }
 
     #[test]
