@@ -52,3 +52,9 @@ Of 0.1.0's 45 stalled faults, 36 were such retries. Its attempts shared one dead
 `a_disk_that_is_lost_at_the_switch_of_a_peer_loses_no_entry` failed its own precondition once relayers had one more connection, which changed the schedule. It cut a link 0.8 s after
 the copies, to follow the move's last check of the group. That check now ended between 0.8 and 0.9 s, saw the cut, and rightly held the move. The old process stops at 1.5 s.
 The four tests now use the first delay from 0.8 to 1.2 s that follows the check, and fail if none does. Their assertions are unchanged.
+
+## A withdrawal to a paused destination
+
+The backlog case of `input_cases.rs` failed once on a loaded machine with "the policy of chain 2 is unknown". It paused chain 2 and then signed
+withdrawals to it, which works only during the 10 s for which the client caches a policy. The refusal is right (A6). The test now signs the same
+withdrawals before the pause, and submits them after it.

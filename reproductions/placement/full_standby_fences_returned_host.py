@@ -2,7 +2,8 @@
 
 The file system of standby host d's bundle is full (a tmpfs, so this needs a mount namespace). Host a is down until the controller
 assigns its replicas to d, and returns with its disk. Later host b dies. With --restart, host a restarts once it has
-installed the layout of that assignment. With --control the controller stops 21 s before a returns.
+installed the layout of that assignment. With --publish, the operator runs `operator publish` at that point.
+With --control the controller stops 21 s before a returns.
 """
 
 import os
@@ -53,6 +54,9 @@ def check_returned_host(cluster, is_control):
             wait_until(lambda: count_layouts() > layout_count, 60, "the installation of the layout")
             cluster.stop_machine(host_a)
             cluster.start_machine(host_a)
+        if "--publish" in sys.argv and not is_control:
+            wait_until(lambda: count_layouts() > layout_count, 60, "the installation of the layout")
+            cluster.run_command("operator", "publish", "--deployment", "deployment")
 
         def list_roles():
             status = cluster.run_command("status", "--chain", 0, "--deployment", "deployment")[1]

@@ -200,12 +200,20 @@ async fn check_fresh_exit_overtakes_a_backlog(chains: &ThreeChains, recipient: A
     const BACKLOG_WITHDRAWAL_COUNT: usize = 50;
     let output = build_output(2, recipient, 1, Automatic);
     let replicas = || list_replicas(GroupId::Chain(ChainId(2)));
+    // Signing reads the destination's policy, so it precedes the pause.
+    let sign_withdrawal = async |source, output_count| {
+        let action = Action::Withdraw { outputs: vec![output; output_count] };
+        chains.alice.sign_new_action(&chains.client, ChainId(source), action).await.unwrap()
+    };
+    let signings =
+        (0..BACKLOG_WITHDRAWAL_COUNT).map(|_| sign_withdrawal(0, MAX_WITHDRAWAL_OUTPUTS));
+    let backlog = futures::future::join_all(signings).await;
+    let (last_of_backlog, fresh) = (sign_withdrawal(0, 1).await, sign_withdrawal(1, 1).await);
+    let submit_operation = async |signed| chains.client.submit(signed).await.unwrap();
     replicas().for_each(|replica| chains.cluster.pause_node(replica).unwrap());
-    let withdraw_batch = |_| chains.withdraw(0, vec![output; MAX_WITHDRAWAL_OUTPUTS]);
-    let backlog =
-        futures::future::join_all((0..BACKLOG_WITHDRAWAL_COUNT).map(withdraw_batch)).await;
-    let last_of_backlog = chains.withdraw(0, vec![output]).await;
-    let fresh = chains.withdraw(1, vec![output]).await;
+    let backlog = futures::future::join_all(backlog.into_iter().map(&submit_operation)).await;
+    let last_of_backlog = submit_operation(last_of_backlog).await;
+    let fresh = submit_operation(fresh).await;
     replicas().for_each(|replica| chains.cluster.resume_node(replica).unwrap());
 
     let get_credit_height = async |receipt| {
