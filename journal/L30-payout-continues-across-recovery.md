@@ -14,23 +14,26 @@ other 200 rows and exited 0. A dry run then called all 300 `unpaid`. With a rais
 exits 4 with `INSUFFICIENT_BALANCE`.
 
 **Not covered.** A signing from before the recovery stays valid for up to 5 minutes, and its marker is void. Until it has executed, nothing on the chain shows it, so a dry run can call its rows `unpaid`. `docs/recovery.md` says to wait that long.
-If the run is killed before it restores its guards, or has spent the balance for them, another name can pay the same rows. A repeat under the same name restores them.
+If the run is killed right after such a row, or its wallet is empty, another name can pay the same rows. A repeat under the same name restores them.
 
 **Tests.** `a_part_that_executed_after_a_recovery_is_found_without_its_guards_and_earlier_part` and `a_run_that_continues_across_a_recovery_executes_its_guards_again`. Both failed without the fix.
 
 ## After a retest
 
-Another independent tester, a model, found two gaps.
+Another independent tester, a model, found four gaps.
 
 | Result | Cause | Fix |
 |---|---|---|
 | A rerun under a raised quota paid a whole batch, and the suspended first run's second part then executed: 150 payments for 100 rows (`cli/payout_rerun_overlaps_pending_part.py`) | Nothing on the chain showed that part | Such a run pays one row with each operation, in order. It thus uses every part's id, and conflicts with a pending part wherever that starts. |
 | A run that had paid rows ended with a final error and "paid nothing", whose advice paid them again (`cli/payout_denies_payment_after_recovery.py`) | The repeated look-up applied the checks for a new payout | A paid row stands in for a void predecessor or unnamed start. Any remaining conflict exits 4, with the number of paid rows. |
+| A run that only waited for credits wrote `settled` and `sent` for void rows (`cli/payout_waits_through_recovery.py`) | An absent credit has no proof that would update the registry | It fetches the registry after any error, and when a paid part's status loses its receipt |
+| The recovery also voided a top-up, so the run could not restore its guards, and another name paid 400 for 300 rows (`cli/payout_guards_stay_void.py`) | The balance check came first, and a guard can need the whole total | Before any check, such a run executes two markers of one base unit. A payout without a paid row takes them for taken guards. |
 
 Single rows are needed only if the source ever had a quota that splits a batch, and the aggregator's key changed within the last 6 minutes. The registry shows the first, and the source's headers the second.
 A run also sends no new signing once its marker's receipt has shown that change. Waiting for the 6 minutes was rejected, because it would stop payouts after each plain rotation.
 
-**Cost.** Such a run takes one epoch for each row of a batch, until it ends or is repeated later.
+**Cost.** Such a run takes one epoch for each row of a batch, until it ends or is repeated later. Each look-up makes one more call, and a failed run can take 5 s longer. Earlier releases ignore the markers.
 **Not covered.** Two runs from before the recovery that saw different quotas, and both have a pending signing for one batch.
 
-**Tests.** `a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run` and `a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good`. Both failed without the fix.
+**Tests.** `a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run`, `a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good`,
+`a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again` and `a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payouts`. All failed without the fix.

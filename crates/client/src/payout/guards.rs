@@ -59,6 +59,17 @@ impl Payout {
         }
     }
 
+    /// Returns the error for this payout if it has no paid row, because another one that a recovery
+    /// has left without guards holds its name or position.
+    pub(super) async fn find_marker_conflict(&self) -> Result<Option<PayoutError>, ApiError> {
+        let (plan, predecessor) = (&self.plan, self.options.repeat_of.as_ref());
+        let ids = plan.build_recovery_markers(predecessor, plan.payments[0].token).map(|it| it.0);
+        let items =
+            self.client.prove_operations(plan.source, self.wallet.get_address(), &ids).await?;
+        let errors = [PayoutError::NameConflict(plan.name.clone()), PayoutError::RepeatedRows];
+        Ok(items.into_iter().zip(errors).find_map(|(item, error)| item.map(|_| error)))
+    }
+
     async fn has_naming_marker(&self) -> Result<bool, ApiError> {
         // One of another token conflicts, and so is found too.
         let marker = self.plan.build_naming_marker(self.plan.payments[0].token);

@@ -177,6 +177,22 @@ impl Plan {
         (TransferId(id), Action::Transfer { recipient: self.sender, token, amount: Amount(1) })
     }
 
+    /// Returns the self-transfers that stand in for the name guards and the digest guards, if a
+    /// recovery has voided those of a paid row. Unlike guards, they need only one base unit.
+    pub fn build_recovery_markers(
+        &self,
+        predecessor: Option<&PayoutName>,
+        token: TokenId,
+    ) -> [Guard; 2] {
+        let predecessor = predecessor.map_or("", PayoutName::as_str);
+        let ids = [
+            hash_parts("name-marker-id", self.name.as_str(), &Hash::default(), 0),
+            hash_parts("digest-marker-id", predecessor, &self.digest, 0),
+        ];
+        let action = Action::Transfer { recipient: self.sender, token, amount: Amount(1) };
+        ids.map(|id| (TransferId(id), action.clone()))
+    }
+
     /// They conflict with those of other payments under `name`.
     pub fn build_name_guards(&self, name: &PayoutName) -> Vec<Guard> {
         let first_id = derive_first_guard_id(name.as_str());

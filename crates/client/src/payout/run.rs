@@ -63,6 +63,8 @@ impl Payout {
         // This precedes the look-up of the rows, which then sees a part that it rules out.
         let max_part_rows =
             if self.may_have_orphaned_parts(key_version).await? { 1 } else { MAX_BATCH_ROWS };
+        // So does this, because a payout's own recovery markers follow one of its rows.
+        let marker_conflict = self.find_marker_conflict().await?;
         let guard_result = self.check_name().await;
         let guard_time_ms = guard_result.as_ref().ok().copied().flatten();
         let mut start_time_ms = guard_time_ms;
@@ -97,6 +99,9 @@ impl Payout {
             .iter_mut()
             .for_each(|outcome| outcome.is_from_earlier_run = outcome.is_paid());
         let paid_row_count = self.outcomes.count_matching(|outcome| outcome.is_paid());
+        if let Some(error) = marker_conflict.filter(|_| paid_row_count == 0) {
+            return Err(error);
+        }
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
         let has_position = paid_row_count > 0 && guard_time_ms.is_some();
         let position_guards = match has_position {
@@ -120,6 +125,14 @@ impl Payout {
     /// Returns the registry version that installed the aggregator's key. Each recovery changes it.
     pub(super) fn get_key_version(&self) -> RegistryVersion {
         self.client.get_registry().get_aggregator_key().1
+    }
+
+    /// Neither an error nor an absent credit has a proof that would update the client's registry. If
+    /// no server answers, [`Self::get_key_version`] stays as it is.
+    pub(super) async fn refresh_key_version(&self) {
+        let deadline = self.client.caller.policy.deadline.min(DESTINATION_TIMEOUT);
+        let client = self.client.with_retry_policy(RetryPolicy::from_deadline(deadline));
+        Box::pin(client.fetch_latest_registry()).await.ok();
     }
 
     async fn fetch_balances(&self, client: &Client) -> Result<BTreeMap<TokenId, Amount>, ApiError> {
@@ -277,16 +290,21 @@ impl PayoutRun<'_> {
 
     async fn pay_once(&self, should_settle: bool) -> Result<(), PayoutError> {
         let deferred = self.prepare_payment().await?;
-        if !should_settle {
-            return Ok(self.submit_rows(deferred, None).await.map_err(mark_undecided)?);
+        let result = if should_settle {
+            // It holds each payment at most once.
+            let (sender, receiver) = mpsc::unbounded();
+            let sent_parts = stream::iter(self.payout.list_sent_parts()).chain(receiver);
+            let submission = self.submit_rows(deferred, Some(sender));
+            let (submitted, settled) =
+                tokio::join!(submission, self.payout.settle_parts(self.key_version, sent_parts));
+            submitted.and(settled)
+        } else {
+            self.submit_rows(deferred, None).await
+        };
+        if result.is_err() {
+            self.payout.refresh_key_version().await;
         }
-        // It holds each payment at most once.
-        let (sender, receiver) = mpsc::unbounded();
-        let sent_parts = stream::iter(self.payout.list_sent_parts()).chain(receiver);
-        let submission = self.submit_rows(deferred, Some(sender));
-        let (submitted, settled) =
-            tokio::join!(submission, self.payout.settle_parts(self.key_version, sent_parts));
-        Ok(submitted.and(settled).map_err(mark_undecided)?)
+        Ok(result.map_err(mark_undecided)?)
     }
 
     /// Pays the rows to `deferred` destinations last, and only if those then accept them.
@@ -310,6 +328,17 @@ impl PayoutRun<'_> {
     /// Returns the result of [`Self::check_start`].
     async fn prepare_payment(&self) -> Result<BTreeSet<ChainId>, PayoutError> {
         let Payout { client, options, plan, outcomes, .. } = self.payout;
+        let held_token =
+            self.balances.iter().flatten().find(|(_, balance)| **balance > Amount::ZERO);
+        if let Some((&token, _)) =
+            held_token.filter(|_| self.paid_row_count > 0 && !self.position_guards.is_empty())
+        {
+            // Before any check that can fail. After a conflict, another run has recorded them.
+            let markers = plan.build_recovery_markers(options.repeat_of.as_ref(), token);
+            for marker in markers {
+                self.payout.submit_guards(vec![marker]).await.map_err(mark_undecided)?;
+            }
+        }
         if let (None, Some(start_time_ms)) = (&options.name, self.start_time_ms) {
             let now_ms = client.compute_valid_until_ms(Duration::ZERO).await?;
             if Duration::from_millis(now_ms.saturating_sub(start_time_ms)) > MAX_UNNAMED_RESUME_AGE

@@ -156,7 +156,11 @@ impl Payout {
                 valid_until_ms: None,
             })
             .await?;
-        let TransferStatus::Certified { receipt, outputs } = &status else { return Ok(()) };
+        let TransferStatus::Certified { receipt, outputs } = &status else {
+            // The part has had a receipt, so a recovery may have voided it.
+            self.refresh_key_version().await;
+            return Ok(());
+        };
         self.check_receipt(receipt, transfer_id, self.plan.build_action(part))?;
         let indexes = Vec::from_iter(
             (0..outputs.len()).filter(|index| outputs[*index].get_stage() != Stage::Settled),

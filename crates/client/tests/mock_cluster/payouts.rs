@@ -204,3 +204,52 @@ async fn a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again() {
+    let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
+    recovered.lock_chains().network.rotate_aggregator_key();
+    let client = lost.connect().await.with_urls(&[&lost.address, &recovered.address]).unwrap();
+    let payout = build_named_payout(&client, "june");
+    let run = payout.look_up().await.unwrap();
+    let second_payment = async {
+        while payout.count_rows(PaymentStatus::Sent) < 3 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        drop(lost);
+        while list_paid_amounts(&recovered).is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    // No relayer delivers the mock chains' exits.
+    tokio::select! {
+        result = run.pay_and_settle() => panic!("the run has ended: {result:?}"),
+        () = second_payment => assert_eq!(list_paid_amounts(&recovered), [1, 2, 3]),
+    }
+}
+
+#[tokio::test]
+async fn a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payouts() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    find_second_part_id(&server).await;
+    server.rewrite_replies(|_, reply| match reply {
+        Ok(ChainReply::GetBalances(mut balances)) => {
+            balances.wallets[0][0].1 = Amount(1);
+            Ok(ChainReply::GetBalances(balances))
+        }
+        reply => reply,
+    });
+    let result = build_named_payout(&client, "june").look_up().await.unwrap().pay().await;
+    assert!(matches!(&result, Err(PayoutError::Api(error)) if error.is_retriable()), "{result:?}");
+    server.lock_state().rewrite = None;
+
+    let result = build_named_payout(&client, "july").look_up().await.map(drop);
+    assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
+    let options = PayoutOptions { name: "june".parse().ok(), repeat_of: None };
+    let edited = Payout::new(&client, &get_wallet(), SOURCE, &[build_payment(1).into()], options);
+    let result = edited.unwrap().look_up().await.map(drop);
+    assert!(matches!(result, Err(PayoutError::NameConflict(_))), "{result:?}");
+    build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+}
