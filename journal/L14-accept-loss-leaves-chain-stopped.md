@@ -21,7 +21,7 @@ registry would drop the recovery's rotation. So a member returns without an `ope
 takes 64 epochs, so that no failover finds them without that certificate. Its test is `an_unreached_chain_discards_lost_epochs_that_all_have_the_version_of_the_loss`.
 
 **A second gap.** Lost epochs with such a version and no stored certificate were certified instead of discarded: with `--uncertified`, that script executed a withdrawal from after the cut.
-A claim under a lost checkpoint would get no attestation instead.
+An independent tester, a model, showed it too, with `leads/uncertified_epoch_with_lost_registry_version.py`. A first test used a credit instead, and passed without the fix.
 
 A chain now records the version of the last loss that it has handled, before its first epoch after it. Each uncertified epoch of a chain without that record is lost. Release 0.2.0 wrote none,
 so a chain that has no record at all also needs that epoch's timestamp to precede the acceptance.

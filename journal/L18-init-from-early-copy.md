@@ -15,12 +15,13 @@
 **Fix.** The files' metadata differs. `deploy generate` writes the inode number and creation time of `operator/uninitialized`, and of its directory, into that file, and `deploy init` removes it.
 So at most one directory can initialize the network, and only once. A rename keeps that ability. A copy, an archive and hard links lose it, and get `CHANGE_REFUSED`.
 
-**Cost.** An operator who generates on one machine and initializes on another passes `--force`. Markers of 0.2.0 and earlier are empty, and are not checked.
+**Cost.** An operator who generates on one machine and initializes on another passes `--force`. So does one who initializes a directory of 0.2.0 or earlier, whose marker is empty. A first version accepted those,
+and an independent tester, a model, reset a network with one (`leads/init_from_unused_original.py --previous`).
 
 **Test.** `only_the_generated_directory_initializes_its_network`.
 
 **Open.** The rollback of a file system's or a machine's snapshot restores the inodes too; the script with `--snapshot` is the expected failure. Every input of the command is then as before the first init,
-which must succeed, so no check can refuse it.
+which must succeed, so no check can refuse it. The same holds for an original that was left unused after `--force` in a copy, which is that tester's script without options.
 
 | Rejected | Why |
 |---|---|

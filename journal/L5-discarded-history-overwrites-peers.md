@@ -51,21 +51,24 @@ when it is restored beside upgraded data. The test is `no_legacy_log_joins_or_ou
 All three logs then have id 0. With `--upgrade --in-place`, a discarded log of a later term replaced both peers' epochs. With `--flush` too, a shorter one was
 extended, and its replica led with the wrong state.
 
-Now only the replica with the most recent log creates that first history, after it has compared its entries with what its peers report (`history/legacy_log.rs`). It reports `diverged`,
-and the group waits for the operator, in each of these cases:
+Now only the replica with the most recent log creates that first history, after it has compared its entries with what its peers report (`history/legacy_log.rs`). All three report `diverged`,
+and wait for the operator, in each of these cases:
 
 | Evidence | Why one history cannot cause it |
 |---|---|
-| One of a peer's eight sampled entries has its id and another checksum | A term has one leader |
+| The last entry that it shares with a peer in some term has another checksum there | A term has one leader |
 | It lacks the entry at which a peer has flushed | That entry is committed |
-| It has the last entry of neither peer that has a vote | One of them has all that is committed, and only committed entries are purged |
+| It has the last entry of neither peer that has a vote | One of two has all that is committed, and only committed entries are purged. A single one may precede the purged entry. |
 
 Requiring a common entry with both peers was rejected: the host that stops first for an upgrade lags, often beyond the others' logs. It gets a snapshot, which reuses its archive only if the checksum agrees.
 Letting the two others run was rejected too, because they may be the discarded ones.
 
 A legacy log beside an upgraded survivor is now renamed once that survivor has any entry of its own, not only an irrevocable one. `--upgrade --idle` passed before as well, so only the unit test shows that gap.
 
-The cost is up to eight entry reads for each probe of a legacy replica. A lagging legacy disk beside an empty one can be refused although it is sound. The tests are in `legacy_log.rs`.
+An independent tester, a model, broke the first version twice. It compared eight of the peer's last 128 entries, which missed reused ids before them (`leads/discarded_disk_passes_legacy_comparison.py`).
+And it refused a sound log beside one lagging and one empty or restored disk (`leads/upgrade_with_lagging_replica.py`).
+
+The cost is up to two entry reads for each term in each probe of a legacy replica. A deposed leader's uncommitted entries beside an empty disk are refused although they are sound. The tests are in `legacy_log.rs`.
 
 ## Rejected
 
@@ -100,7 +103,8 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 
 ## Limits
 
-- Two discarded legacy disks beside a lagging or empty one pass the comparison, as raw copies do. So does a most recent log that is damaged, and one whose different entries no sample hits.
+- **Open.** If the most recent legacy log is discarded and has purged all that a sound peer holds, that peer looks like a lagging one. It is overwritten if the third disk is discarded too, or empty, as after raw copies
+  of a group. `leads/two_discarded_disks_at_upgrade.py` is the expected failure. Refusing each such peer would stop an upgrade after any host has been down. A most recent log that is damaged is not compared.
 - Raw copies of two disks carry their votes, so they create no history.
 - Only a replica that has the irrevocable mark stops original disks.
 

@@ -34,21 +34,21 @@ pub(crate) fn create_init_marker(root: &Path) -> Result<(), DeploymentError> {
 }
 
 impl Deployment {
-    /// Fails if this directory is a copy from before the network's initialization.
+    /// Fails if this directory may be a copy from before the network's initialization.
     pub fn check_is_not_early_copy(&self) -> Result<(), DeploymentError> {
         if self.is_initialized() {
             return Ok(());
         }
         let path = self.get_root().join(layout::UNINITIALIZED_MARKER);
         let recorded = fs::read_to_string(&path).with_path("read", &path)?;
-        // Release 0.2.0 and earlier left the marker empty.
-        if recorded.is_empty() || recorded == describe_inodes(&path).with_path("read", &path)? {
+        if recorded == describe_inodes(&path).with_path("read", &path)? {
             return Ok(());
         }
         Err(refuse_change(format!(
-            "{} is a copy of the directory that `deploy generate` wrote, so it cannot show that the \
-             network was never initialized, and a second initialization would reset every balance; \
-             use the original, or recover from a backup, or pass --force if the network has never run",
+            "{} is a copy of a generated directory, or is from release 0.2.0 or earlier, so it cannot \
+             show that the network was never initialized, and a second initialization would reset \
+             every balance; if the network has ever run, recover it from a backup; otherwise pass \
+             --force, and delete the directory that this one was copied from",
             self.get_root().display()
         )))
     }

@@ -162,8 +162,14 @@ impl<'a> GateRounds<'a> {
         if !latest.is_legacy() || latest.last_log_id.is_none() {
             return true;
         }
-        if !std::ptr::eq(latest, &reports[usize::from(peers.own_index)]) {
-            self.publish_waiting_role();
+        let index = reports.iter().position(|report| std::ptr::eq(report, latest));
+        if let Some(index) = index.filter(|index| *index != usize::from(peers.own_index)) {
+            // A conflict concerns the whole group, because either side may be the discarded one.
+            let latest_log = self.reports.lock()[index].legacy_log.clone();
+            match latest_log.is_some_and(|log| log.has_diverged) {
+                true => self.publish_divergence(reports),
+                false => self.publish_waiting_role(),
+            }
             return false;
         }
         // The log of a damaged replica may have gaps.

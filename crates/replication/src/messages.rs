@@ -152,6 +152,8 @@ pub(crate) enum ControlRequest {
         nonce: u64,
         record: SignedNodeRecord,
         history: Box<HistoryState>,
+        /// The entries of the sender's legacy log that it wants to compare.
+        legacy_ids: Vec<LogId>,
     },
     Heartbeat(AppendRequest),
     PreVote(VoteRequest),

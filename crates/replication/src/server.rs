@@ -24,7 +24,7 @@ use crate::peers::get_peer_index;
 use crate::repair::{serve_archive_copies, serve_state_copy};
 use crate::request_checks::{check_append, check_vote};
 use crate::snapshot_transfer::receive_snapshot;
-use crate::types::{PerReplica, Vote};
+use crate::types::{LogId, PerReplica, Vote};
 
 /// Serves the replica's peers forever.
 pub(crate) async fn serve_peers(context: Arc<ReplicaContext>) {
@@ -128,8 +128,8 @@ async fn handle_control(
         }
     };
     match request {
-        ControlRequest::Probe { nonce, record, history } if record.record == *peer => {
-            handle_probe(context, nonce, record, &history).await
+        ControlRequest::Probe { nonce, record, history, legacy_ids } if record.record == *peer => {
+            handle_probe(context, nonce, record, &history, legacy_ids).await
         }
         ControlRequest::Probe { .. } => {
             Err(Refusal::from_error("the probe's record differs from the connection's"))
@@ -171,12 +171,13 @@ async fn handle_probe(
     nonce: u64,
     record: SignedNodeRecord,
     history: &HistoryState,
+    legacy_ids: Vec<LogId>,
 ) -> Result<Response, Refusal> {
     let log = &context.peers.log;
     context.peers.register_record(record);
     change_history(context, |state| state.find_proposal(context.peers.own_index, history));
     record_catch_up(context).await.map_err(Refusal::from_error)?;
-    let legacy_log = Box::pin(LegacyLog::read_own(context)).await;
+    let legacy_log = Box::pin(LegacyLog::read_own(context, legacy_ids)).await;
     let report = context.peers.history.get_report();
     Ok(Response::Probe(Box::new(ProbeResponse {
         nonce,

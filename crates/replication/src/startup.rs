@@ -13,7 +13,7 @@ use crate::context::ReplicaContext;
 use crate::failover::{campaign_if_former_leader, replace_outdated_candidates};
 use crate::failure_detector::replace_silent_leaders;
 use crate::gate_rounds::{GateRounds, Restarting};
-use crate::history::{record_catch_up, save_history_file};
+use crate::history::{LegacyLog, record_catch_up, save_history_file};
 use crate::leader_fitness::hand_over_when_impaired;
 use crate::leader_placement::follow_leader_preference;
 use crate::log_adapter::LogStorage;
@@ -85,7 +85,8 @@ pub(crate) async fn probe_peer(
     nonce: u64,
 ) -> Result<Box<ProbeResponse>, PeerError> {
     let history = Box::new(peers.history.get_report().state);
-    let request = ControlRequest::Probe { nonce, record: peers.own_record.clone(), history };
+    let (record, legacy_ids) = (peers.own_record.clone(), LegacyLog::list_compared_ids(peers));
+    let request = ControlRequest::Probe { nonce, record, history, legacy_ids };
     let Response::Probe(response) = peers.call_peer(index, &request).await? else {
         return Err(PeerError::UnexpectedResponse);
     };

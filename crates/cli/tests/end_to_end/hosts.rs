@@ -227,15 +227,17 @@ impl Load {
 #[test]
 fn only_the_generated_directory_initializes_its_network() {
     let mut hosts = Hosts::generate_with(|_| {});
-    for (option, name) in [("-a", "copy"), ("-al", "links")] {
+    for (option, name) in [("-a", "copy"), ("-al", "links"), ("-a", "released")] {
         let mut command = Command::new("cp");
         command.args([option, "deployment", name]).current_dir(hosts.directory.path());
         assert!(command.status().unwrap().success());
     }
+    // Release 0.2.0 left the marker empty.
+    fs::write(hosts.get_path("released/operator/uninitialized"), "").unwrap();
     fs::rename(hosts.get_path("deployment"), hosts.get_path("moved")).unwrap();
     HOSTS.into_iter().for_each(|host| hosts.start_host(host));
     hosts.run("deploy init --deployment moved").expect_json();
-    for name in ["copy", "links"] {
+    for name in ["copy", "links", "released"] {
         let outcome = hosts.run(&format!("deploy init --deployment {name}"));
         outcome.expect_error(3, "CHANGE_REFUSED", "is a copy");
     }

@@ -3,15 +3,19 @@
 //! A recovery by such a release used log ids again without a new history id, so only the entries can
 //! tell a disk that it discarded from the others.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::encode;
 
+use crate::Role;
 use crate::context::ReplicaContext;
 use crate::log::Log;
+use crate::peers::Peers;
 use crate::types::LogId;
 
-/// The sampled entries are 0, 1, 3, 7 and so on before the last.
-const MAX_SAMPLE_COUNT: u32 = 8;
+/// Bounds a probe and its reply.
+const MAX_COMPARED_TERMS: usize = 256;
 
 /// What a replica reports of its legacy log.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -22,6 +26,7 @@ pub(crate) struct LegacyLog {
     /// False for a log that was restored from a backup, which may end anywhere.
     has_vote: bool,
     samples: Vec<(LogId, u32)>,
+    pub has_diverged: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,24 +39,43 @@ pub(crate) enum LegacyConflict {
     NoSharedTail,
 }
 
-async fn read_checksum(log: &Log, index: u64) -> Option<(LogId, u32)> {
-    let entry = log.read_entries(index..index + 1, 0).await.pop()?;
-    Some((entry.id, crc32fast::hash(&encode(&entry.payload))))
+/// Returns the checksum of each of the entries `ids` that `log` has.
+async fn read_checksums(log: &Log, ids: BTreeSet<LogId>) -> Vec<(LogId, u32)> {
+    let mut checksums = Vec::new();
+    for id in ids.into_iter().filter(|id| log.contains_entry(*id)) {
+        for entry in log.read_entries(id.index..id.index + 1, 0).await {
+            checksums.push((entry.id, crc32fast::hash(&encode(&entry.payload))));
+        }
+    }
+    checksums
 }
 
 impl LegacyLog {
-    /// Returns `None` unless the replica has a legacy log.
-    pub async fn read_own(context: &ReplicaContext) -> Option<Self> {
+    /// Returns the end of each term in a legacy log. The last id that two logs share in a term is the
+    /// end of that term in one of them.
+    pub fn list_compared_ids(peers: &Peers) -> Vec<LogId> {
+        match peers.history.get_report().is_legacy() {
+            true => peers.log.list_term_ends(MAX_COMPARED_TERMS),
+            false => Vec::new(),
+        }
+    }
+
+    /// Returns `None` unless the replica has a legacy log. `peer_ids` are the asking peer's compared ids.
+    pub async fn read_own(context: &ReplicaContext, peer_ids: Vec<LogId>) -> Option<Self> {
         let (log, report) = (&context.peers.log, context.peers.history.get_report());
         let last_id = report.last_log_id.filter(|_| report.is_legacy())?;
-        let mut samples = Vec::new();
-        for exponent in 0..MAX_SAMPLE_COUNT {
-            if let Some(index) = (last_id.index + 1).checked_sub(1 << exponent) {
-                samples.extend(read_checksum(log, index).await);
-            }
-        }
+        let peer_ids = peer_ids.into_iter().take(MAX_COMPARED_TERMS);
+        let ids = peer_ids.chain(Self::list_compared_ids(&context.peers)).collect();
+        let samples = read_checksums(log, ids).await;
         let flushed_id = context.flushed.borrow().id;
-        Some(Self { last_id, flushed_id, has_vote: log.get_vote().is_some(), samples })
+        let has_diverged = matches!(*context.role.borrow(), Role::Diverged { .. });
+        Some(Self {
+            last_id,
+            flushed_id,
+            has_diverged,
+            has_vote: log.get_vote().is_some(),
+            samples,
+        })
     }
 }
 
@@ -60,10 +84,8 @@ pub(crate) async fn check_legacy_logs(
     log: &Log,
     peers: &[(u8, LegacyLog)],
 ) -> Result<(), LegacyConflict> {
-    let mut own_samples = Vec::new();
-    for (id, _) in peers.iter().flat_map(|(_, peer)| &peer.samples) {
-        own_samples.extend(read_checksum(log, id.index).await);
-    }
+    let ids = peers.iter().flat_map(|(_, peer)| &peer.samples).map(|(id, _)| *id).collect();
+    let own_samples = read_checksums(log, ids).await;
     compare_logs(log.get_purged_id(), |id| log.contains_entry(id), &own_samples, peers)
 }
 
@@ -87,9 +109,10 @@ fn compare_logs(
             return Err(LegacyConflict::MissingEntry { peer, id });
         }
     }
-    // One peer may lag or end in uncommitted entries, but the other then has all that is committed.
+    // One of two voters has all that is committed. A single one may lag by any distance.
     let voters = Vec::from_iter(peers.iter().filter(|(_, log)| log.has_vote));
-    match voters.is_empty() || voters.iter().any(|(_, log)| has_entry(log.last_id)) {
+    let is_continued = |id| has_entry(id) || voters.len() == 1 && may_be_purged(id);
+    match voters.is_empty() || voters.iter().any(|(_, log)| is_continued(log.last_id)) {
         true => Ok(()),
         false => Err(LegacyConflict::NoSharedTail),
     }
@@ -112,7 +135,7 @@ mod tests {
     fn build_log(term: u64, index: u64) -> LegacyLog {
         let last_id = LogId { term, index };
         let samples = vec![(last_id, index as u32)];
-        LegacyLog { last_id, flushed_id: None, has_vote: true, samples }
+        LegacyLog { last_id, flushed_id: None, has_vote: true, samples, has_diverged: false }
     }
 
     #[test]
@@ -121,7 +144,8 @@ mod tests {
             LegacyLog { flushed_id: Some(LogId { term: 1, index: 3 }), ..build_log(1, 5) };
         let restored = LegacyLog { has_vote: false, ..lagging.clone() };
         for peers in [
-            [lagging, build_log(2, 10)],
+            [lagging.clone(), build_log(2, 10)],
+            [lagging, restored.clone()],
             [build_log(2, 35), build_log(3, 29)],
             [restored.clone(), restored],
         ] {

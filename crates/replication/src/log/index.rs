@@ -43,6 +43,16 @@ impl Index {
         self.slots.back().map(|slot| slot.id).or(self.purged_id)
     }
 
+    /// Returns the id of the last entry of each term, most recent first.
+    pub fn list_term_ends(&self, max_count: usize) -> Vec<LogId> {
+        let find_previous = |id: &LogId| {
+            let offset = self.slots.partition_point(|slot| slot.id.term < id.term);
+            Some(self.slots[offset.checked_sub(1)?].id)
+        };
+        let last_id = self.slots.back().map(|slot| slot.id);
+        std::iter::successors(last_id, find_previous).take(max_count).collect()
+    }
+
     fn find_offset(&self, id: LogId) -> Option<usize> {
         let offset = id.index.checked_sub(get_next_index(self.purged_id))? as usize;
         (self.slots.get(offset)?.id == id).then_some(offset)
@@ -166,5 +176,23 @@ impl Index {
             }
         }
         (locations, cached)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Payload;
+
+    #[test]
+    fn the_term_ends_are_the_last_entries_of_the_latest_terms() {
+        let mut log = Index::new(None);
+        assert_eq!(log.list_term_ends(9), []);
+        for (index, term) in (0..).zip([1, 1, 2, 2, 2, 5]) {
+            log.push_unwritten(Entry { id: LogId { term, index }, payload: Payload::Blank });
+        }
+        let expected = [(5, 5), (2, 4), (1, 1)].map(|(term, index)| LogId { term, index });
+        assert_eq!(log.list_term_ends(9), expected);
+        assert_eq!(log.list_term_ends(2), expected[..2]);
     }
 }

@@ -366,6 +366,11 @@ impl Log {
         self.lock_state().index.truncate(get_next_index(id));
     }
 
+    /// See [`Index::list_term_ends`].
+    pub fn list_term_ends(&self, max_count: usize) -> Vec<LogId> {
+        self.lock_state().index.list_term_ends(max_count)
+    }
+
     pub fn contains_entry(&self, id: LogId) -> bool {
         self.lock_state().index.contains_entry(id)
     }

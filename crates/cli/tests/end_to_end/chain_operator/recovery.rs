@@ -3,8 +3,11 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
+use std::time::Duration;
 
-use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
+use buttonwood_client::{
+    ErrorCode, RetryPolicy, TransferQuery, TransferStatus, generate_transfer_id,
+};
 use buttonwood_deployment::NodeConfig;
 use buttonwood_messages::chain::GetClaimProof;
 use buttonwood_protocol::{
@@ -548,13 +551,15 @@ async fn an_unreached_chain_discards_an_uncertified_epoch_that_has_the_version_o
 enum LostEpochs {
     BeforeChange,
     AfterChange,
-    /// The change pauses the chain, which then commits a credit.
+    /// The change pauses the chain, which then commits a transfer.
     Uncertified,
 }
 
 async fn recover_with_forked_registry(lost_epochs: LostEpochs) {
     let network = Network::start().await;
     let (cluster, deployment) = (&network.cluster, network.cluster.get_deployment());
+    let kept = network.withdraw_manually(5).await;
+    network.client.claim_output(&kept, 0).await.unwrap();
     network.run_operator("set-quota 0 --exits-per-second 30000").expect_json();
     network.run(&format!("{BACK_UP} backup")).expect_json();
     network.copy_path("network/registry.bin", "saved-registry.bin");
@@ -581,14 +586,30 @@ async fn recover_with_forked_registry(lost_epochs: LostEpochs) {
         claim_withdrawal(2).await;
     }
     if lost_epochs == LostEpochs::Uncertified {
-        let outputs = vec![network.build_output(1, ClaimMode::Automatic)];
-        let id = generate_transfer_id();
-        network.client.withdraw(&network.alice, ChainId(0), id, outputs).await.unwrap();
-        let read_balance =
-            format!("balance --chain 1 {} --timeout-seconds 2", network.bob.get_address());
-        wait_until("chain 1 has a refused epoch", || {
-            network.run(&read_balance).exit_code != Some(0)
-        });
+        // A new sequencer seals its first epoch under the latest version.
+        cluster.kill_nodes(&unreached).unwrap();
+        network.start_all_nodes();
+        let (client, bob, id) = (&network.client, &network.bob, generate_transfer_id());
+        let recipient = network.alice.get_address();
+        let payment = client.transfer(bob, ChainId(1), id, recipient, TOKEN, Amount(1));
+        let wait_for_commit = async {
+            let query = TransferQuery {
+                source: ChainId(1),
+                sender: bob.get_address(),
+                transfer_id: id,
+                valid_until_ms: None,
+            };
+            while !matches!(
+                client.get_transfer_status(query).await,
+                Ok(TransferStatus::Committed { .. })
+            ) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            result = payment => panic!("the paused chain has answered {result:?}"),
+            result = tokio::time::timeout(TIMEOUT, wait_for_commit) => result.unwrap(),
+        }
     }
 
     unreached.iter().for_each(|node| cluster.pause_node(*node).unwrap());
@@ -608,7 +629,7 @@ async fn recover_with_forked_registry(lost_epochs: LostEpochs) {
         unreached.iter().all(|node| cluster.get_process_id(*node).is_none())
     });
     network.start_all_nodes();
-    network.check_balances(0, 0).await;
+    network.check_balances(5, 5).await;
     network.check_supply();
 }
 
