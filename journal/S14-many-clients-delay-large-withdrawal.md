@@ -13,6 +13,11 @@ The script's withdrawal now takes 42.0 s.
 A later tester showed with `hub/small_withdrawals_starve_large_one.py` that the client's own small withdrawal left too little of its reservation, so the large one was queued again, for ever.
 A reservation now keeps the size of the largest refused withdrawal until its client has made as many exits. A turn can thus take up to twice its size.
 
+The same tester's `hub/unfunded_reservation_blocks_client.py` renewed a reservation of the whole burst with overdrafts, and so stopped a busy client beside an idle quota. Reservations now end 5 s after
+one has refused a withdrawal while the bucket was nearly full. Checking the balance first was rejected, because a funded wallet can also arrange to be refused.
+Such a party can still hold back a busy client for about 5 s after each burst's worth of that client's exits, if the burst is no larger than one withdrawal.
+Test: `renewed_reservation_ends_only_if_it_has_kept_a_nearly_full_bucket_unused`.
+
 **Limit.** The wait is that of an equal share, so it grows with the number of addresses.
 
 **Tests.** `large_withdrawal_waits_only_until_an_equal_share_covers_it`, `small_withdrawal_leaves_its_clients_reservation_to_the_large_one` and `exits_during_a_removed_reservation_count_only_for_earlier_ones`.

@@ -193,8 +193,11 @@ impl Execution<'_> {
             return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
         }
         let (draft, queue) = (&mut self.executor.draft, &mut self.executor.quota_queue);
-        let used_count = draft.content.exit_count + queue.get_reserved_count(client);
-        if output_count > self.available_exits.saturating_sub(used_count) {
+        let free_count = self.available_exits.saturating_sub(draft.content.exit_count);
+        if output_count > free_count.saturating_sub(queue.get_reserved_count(client)) {
+            if output_count <= free_count {
+                queue.record_unused_quota(free_count, quota, self.now);
+            }
             queue.record_refusal(client, output_count, quota, self.now);
             // The next certificate brings the bucket's new level.
             (draft.status.has_work, draft.status.is_quota_exhausted) = (true, true);

@@ -31,6 +31,8 @@ struct Reservation {
     /// The largest refused withdrawal. The client's smaller ones do not reduce the reservation below it.
     output_count: u64,
     expires_at: Instant,
+    /// See [`QuotaQueue::record_unused_quota`]. A refusal does not extend it.
+    deadline: Option<Instant>,
     /// Each client's exits between the creation of this reservation and that of the next.
     used_counts: ExitCounts,
 }
@@ -38,7 +40,8 @@ struct Reservation {
 impl QuotaQueue {
     pub fn remove_expired(&mut self, now: Instant) {
         for index in (0..self.reservations.len()).rev() {
-            if self.reservations[index].expires_at <= now {
+            let Reservation { expires_at, deadline, .. } = self.reservations[index];
+            if expires_at <= now || deadline.is_some_and(|deadline| deadline <= now) {
                 self.remove_reservation(index);
             }
         }
@@ -84,6 +87,16 @@ impl QuotaQueue {
         self.remove_fulfilled();
     }
 
+    /// Takes in that only a reservation has refused a withdrawal, with `free_count` exits in the bucket. If
+    /// that is nearly full, its refills are about to be lost, so the present reservations get a deadline.
+    pub fn record_unused_quota(&mut self, free_count: u64, quota: Quota, now: Instant) {
+        if free_count + u64::from(quota.exits_per_second) / 2 >= quota.get_burst_exits() {
+            for reservation in &mut self.reservations {
+                reservation.deadline.get_or_insert(now + RESERVATION_TIMEOUT);
+            }
+        }
+    }
+
     /// Reserves `output_count` exits, and at least half a second of `quota`. A client that needs more
     /// than it has reserved goes to the end of the queue.
     pub fn record_refusal(
@@ -112,6 +125,7 @@ impl QuotaQueue {
                 exit_count,
                 output_count,
                 expires_at,
+                deadline: None,
                 used_counts,
             });
         }
@@ -160,6 +174,19 @@ mod tests {
         assert_eq!(list_reserved_counts(&queue), [0, 200, 0]);
         queue.record_exits(ClientId(0), 200);
         assert_eq!(list_reserved_counts(&queue), [0; 3]);
+    }
+
+    #[test]
+    fn renewed_reservation_ends_only_if_it_has_kept_a_nearly_full_bucket_unused() {
+        for (free_count, expected_count) in [(349, 400), (350, 0)] {
+            let (mut queue, now) = (QuotaQueue::default(), Instant::now());
+            queue.record_refusal(ClientId(0), 400, QUOTA, now);
+            queue.record_exits(ClientId(1), 400);
+            queue.record_unused_quota(free_count, QUOTA, now);
+            queue.record_refusal(ClientId(0), 400, QUOTA, now + RESERVATION_TIMEOUT / 2);
+            queue.remove_expired(now + RESERVATION_TIMEOUT);
+            assert_eq!(queue.get_reserved_count(ClientId(1)), expected_count);
+        }
     }
 
     #[test]
