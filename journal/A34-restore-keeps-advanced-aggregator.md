@@ -10,6 +10,9 @@
 
 **What failed.** Without the condition on the key, it also refused the [late restore of a chain](H23-accepted-backup-refused.md) on that host after `accept-loss`. There the printed cut is right.
 
+A first version also kept a replica that had lost its log, and with it that record (`leads/host_restore_keeps_aggregator_without_log.py`, by another tester). A replica that has neither caught up nor
+the marker of a restore now counts as advanced.
+
 **Cost.** A late restore while a key waits for an ordinary rotation restores the chains, but exits with `DATA_EXISTS`.
 
 **Not covered.** A replica that still runs, and a key that is added only after `host restore`. Both skip a documented step. The recovery then returns to the later cut, which `accept-loss` prints.

@@ -3,7 +3,7 @@
 use buttonwood_storage::{ColdSegment, DataDirectory, Store};
 
 use super::CHUNK_BYTES;
-use super::import::{ImportedBackup, find_cold_segment};
+use super::import::{ImportedBackup, RESTORE_MARKER_FILE, find_cold_segment};
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
 use crate::log::{Log, inspect_log};
@@ -47,12 +47,17 @@ fn open_undamaged_store(directory: &DataDirectory) -> Result<Option<Store>, Repl
 }
 
 impl ImportedBackup {
-    /// Returns whether a replica may have appended an irrevocable entry since the import into `directory`.
+    /// Returns whether an aggregator replica may have appended an irrevocable entry since the import into `directory`.
     pub async fn has_advanced(directory: &DataDirectory) -> Result<bool, ReplicationError> {
         let Some(store) = open_undamaged_store(directory)? else { return Ok(true) };
         let stored = open_log(directory, &store).await?.0.get_history().unwrap_or_default();
-        Ok(stored.has_caught_up && stored.history.is_irrevocable()
-            || stored.previous_history_id.is_some())
+        // A replica of the aggregator removes the marker once it has caught up, so it has lost that record.
+        let marker_path = directory.get_path().join(RESTORE_MARKER_FILE);
+        let has_marker =
+            matches!(directory.get_host().get_file_system().read_file(&marker_path), Ok(Some(_)));
+        let has_advanced =
+            if stored.has_caught_up { stored.history.is_irrevocable() } else { !has_marker };
+        Ok(has_advanced || stored.previous_history_id.is_some())
     }
 }
 

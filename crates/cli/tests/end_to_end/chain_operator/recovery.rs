@@ -483,7 +483,11 @@ async fn a_backup_from_before_a_rotation_of_the_aggregators_key_recovers_the_net
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
-    let network = Network::start().await;
+    let network = Network::start_with_spec(|spec| {
+        let replication = &mut spec.settings.aggregator.replication;
+        (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (1, 0);
+    })
+    .await;
     network.run(&format!("{BACK_UP} earlier")).expect_json();
     network.withdraw_manually(7).await;
     network.run(&format!("{BACK_UP} later")).expect_json();
@@ -507,6 +511,11 @@ async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
     network.kill_all_nodes();
     assert_eq!(restore("earlier").expect_json()["restored_count"], 0);
     network.run("add-key aggregator --key-file second.key --deployment .").expect_json();
+    restore("earlier").expect_error(2, "DATA_EXISTS", "has made checkpoints since");
+    for node in list_replicas(AGGREGATOR) {
+        let directory = network.cluster.get_deployment().get_data_directory(node);
+        fs::remove_dir_all(directory.join("log")).unwrap();
+    }
     restore("earlier").expect_error(2, "DATA_EXISTS", "has made checkpoints since");
 }
 
