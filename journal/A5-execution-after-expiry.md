@@ -11,6 +11,7 @@
 **Rejected.** Stepping checkpoint time: a suspension looks like clocks that jump ahead, and a step cannot be undone.
 
 **Cost.** After a suspension, or with two clocks ahead, an operation whose lifetime is shorter than the lag waits until the operator runs `set-time` or corrects the clocks.
+The simulation's liveness check has [an exemption](R4-R7-loosened-checks.md#two-wrong-clocks) for that wait.
 
 **Not covered.** A suspension during which the wall clocks stood still too, until they are corrected.
 

@@ -34,15 +34,18 @@ Since [A5's fix](A5-execution-after-expiry.md), seeds 20001061, 20001068 and 200
 The first draft let the simulated operator correct the clocks whenever the status reported a lag, which would have hidden any other stall in such a run.
 
 The system cannot settle these. Two clocks that are ahead of a third look exactly like a suspension during which the third stood still. In the first case `EXPIRED`
-is a wrong final answer, and in the second so is a receipt. So this is a **change to the liveness check**. It applies only with two or more wrong aggregator clocks, or after
+is a wrong final answer, and in the second so is a receipt. So this is a **change to the liveness check**. It applies only with two or more wrong aggregator clocks, one of them by over 2 s, or after
 a suspension of the whole aggregator. Such a run first gets the usual 120 s without help. If requests remain, `undecided_expiry.rs` requires that:
 
-1. each one has an operation whose `valid_until_ms` is between checkpoint time and the median of the injected clocks, give or take the 20 s in which it retries;
+1. at least one is being retried, and each such one has an operation whose `valid_until_ms` is between checkpoint time and the median of the injected clocks, give or take the 20 s in which it retries;
 2. the status reports `time_lag`;
 3. a new operation without an expiry executes on every chain, and every exit is credited;
 4. after the clocks are corrected and the time is set, every request gets its final answer.
 
 `two_fast_clocks_stop_only_the_operations_that_have_expired_by_them` takes that path.
+
+A reviewer, a model that had not written the change, judged it weaker than the old check and accepted the exemption. Its first version also covered clocks that are 2 s apart,
+and passed if a request hung without any answer. The review removed both.
 
 ## R7: `balances` and `conservation` under overload
 
@@ -58,3 +61,8 @@ It had stopped starting from released data, and since then its empty disk had co
 |---|---|---|---|
 | The first start after an upgrade | Two restores, and both disks put back | 5,471,161 | The old gate |
 | An upgraded group, with backups of a history that 0.2.0 discarded | Two restores | 734,713 | No new history at the upgrade |
+
+## Seed 91731 of the history checker
+
+It failed once, and neither its log nor the name of the failed check was kept. It passed all 60 checks in one earlier rerun, and in two on `78f06cc` with
+`--chain-count 3 --scenarios-per-second 20`. A third was stopped by its timeout while it checked the record. The seed does not fix the timing of real processes, so the cause is unknown.

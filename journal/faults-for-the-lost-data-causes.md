@@ -15,3 +15,6 @@ The seeds and the model check had passed over all of these causes. Each bug's en
 
 **A wrong guess.** The first `--recovery` seeds restored raw copies with a restore marker. Those keep their votes, so they [create no history](L5-discarded-history-overwrites-peers.md#limits),
 and a returning disk failed 19 of 120 seeds. They now restore real backups.
+
+**Limits.** `--recovery` does not run `deploy backup`, so it forgives a `COMMITTED` status from the last 1.5 s before its backup, and cannot see L25. Apart from that wrong guess, these
+seeds were not run against the unfixed nodes.

@@ -120,6 +120,8 @@ fn list_lost_bundles(cluster: &Cluster, copied_at_ms: u64) -> Vec<ClaimBundle> {
 /// Requires that none of `bundles` is credited. The checks know only valid claims, so they get none of these.
 fn submit_lost_bundles(cluster: &mut Cluster, bundles: &[ClaimBundle]) {
     cluster.log_action(format_args!("{} claims under lost checkpoints", bundles.len()));
+    let counter = "fault: recovery with claims under lost checkpoints";
+    cluster.observations.lock().counters.add_count(counter, bundles.len() as u64);
     let (bundles, call_count) = (bundles.to_vec(), cluster.history.lock().calls.len());
     cluster.run_as_operator("claiming under lost checkpoints", |client| async move {
         sleep(STARTUP_DURATION).await;

@@ -16,6 +16,8 @@ use tokio::time::sleep;
 use crate::cluster::TASK_TIMEOUT;
 use crate::{ClockFaults, Cluster, Workload, get_token, settle_transfers};
 
+/// Clocks that are this close to the true time never need the operator.
+const MAX_UNAIDED_ERROR_MS: u64 = 2_000;
 /// Every request without a final answer is sent again within this time.
 const RETRY_WINDOW_MS: u64 = 20_000;
 /// Within this time, the leader samples the corrected clocks and proposes a checkpoint.
@@ -31,7 +33,8 @@ pub fn resolve_undecided_expiries(
     let machines = cluster.list_machines(&list_replicas(GroupId::Aggregator));
     let get_offset_ms = |machine| faults.offsets_ms.get(machine)?.last().copied();
     let mut offsets_ms = Vec::from_iter(machines.iter().filter_map(get_offset_ms));
-    if offsets_ms.len() <= 1 && !faults.has_suspended_group {
+    let (behind_ms, ahead_ms) = faults.compute_max_errors_ms();
+    if behind_ms.max(ahead_ms) <= MAX_UNAIDED_ERROR_MS && !faults.has_suspended_group {
         return;
     }
     let deadline = cluster.simulation.get_elapsed() + TASK_TIMEOUT;
@@ -81,7 +84,7 @@ fn check_waiting_requests(cluster: &mut Cluster, median_offset_ms: i64) {
     );
     let undecided_ms = status.checkpoint.checkpoint.time_ms - RETRY_WINDOW_MS
         ..now_ms.saturating_add_signed(median_offset_ms) + RETRY_WINDOW_MS;
-    let history = cluster.history.lock();
+    let (history, mut is_any_waiting) = (cluster.history.lock(), false);
     for call in history.calls.iter().filter(|call| call.answered_at_ms >= since_ms) {
         let error = call.list_errors().into_iter().find(|error| error.is_retriable());
         let is_undecided = matches!(&call.request, ChainRequest::SubmitOperations(request)
@@ -91,5 +94,7 @@ fn check_waiting_requests(cluster: &mut Cluster, median_offset_ms: i64) {
             "liveness: a call to chain {} without a valid_until_ms in {undecided_ms:?} got {error:?}",
             call.chain
         );
+        is_any_waiting |= error.is_some();
     }
+    assert!(is_any_waiting, "liveness: a request hangs, and no call got a retriable error");
 }

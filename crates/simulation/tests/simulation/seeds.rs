@@ -82,6 +82,7 @@ fn recoveries_from_a_backup_keep_every_invariant() {
         "two empty disks",
         "a disk that returns",
         "raw copies of every disk",
+        "claims under lost checkpoints",
     ] {
         let name = format!("fault: recovery with {fault}");
         assert!(reports.iter().any(|report| report.counters.get_count(&name) > 0), "no {name}");
