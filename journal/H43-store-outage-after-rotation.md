@@ -12,3 +12,6 @@ After a rotation of the aggregator's key, an outage of the store stopped a chain
 The checkpoints of earlier releases need the store until the backfill has ended.
 
 **Test.** `retirement_proofs_need_no_archive_record`.
+
+A later tester, a model, saw by reading that the backfill could end before the block with the last checkpoints of release 0.1.0 was complete, and so never stored their hashes.
+It now waits for that block. Test: `the_backfill_waits_for_the_block_in_which_the_upgrade_fell`.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_protocol::Hash;
-use buttonwood_storage::{StorageError, Store};
+use buttonwood_storage::{RecordLocation, StorageError, Store};
 
 use super::CheckpointReader;
 use super::checkpoint_log::{BLOCK_CHECKPOINTS, read_checkpoints};
@@ -33,9 +33,14 @@ impl HashBatch {
 }
 
 impl CheckpointReader {
-    /// Returns `None` once every block has its hashes.
+    /// Returns `None` once every block has its hashes. Fails retriably while the next block is incomplete.
     pub fn plan_hash_batch(&self) -> Result<Option<HashBatch>, AggregatorError> {
-        self.read_hash_batch().map_err(report_read_failure)
+        match self.read_hash_batch().map_err(report_read_failure)? {
+            Some(batch) if batch.hashes.is_empty() => {
+                Err(AggregatorError::Unavailable("its block is incomplete".to_owned()))
+            }
+            batch => Ok(batch),
+        }
     }
 
     fn read_hash_batch(&self) -> Result<Option<HashBatch>, StorageError> {
@@ -55,7 +60,10 @@ impl CheckpointReader {
             let record = read_checkpoints(&self.store, after_sequence + 1 + hashes.len() as u64)?;
             hashes.extend(record.iter().map(|signed| signed.checkpoint.compute_hash()));
         }
-        let is_last = after_sequence + count == end_sequence;
-        Ok((count > 0).then_some(HashBatch { after_sequence, hashes, is_last }))
+        // A block's own row of hashes will lack the checkpoints that release 0.1.0 has archived alone.
+        let next_record: Option<RecordLocation> =
+            Key::Checkpoint { sequence: end_sequence + 1 }.try_read_value(&self.store)?;
+        let is_last = after_sequence + count >= end_sequence && next_record.is_none();
+        Ok((count > 0 || !is_last).then_some(HashBatch { after_sequence, hashes, is_last }))
     }
 }

@@ -141,6 +141,24 @@ fn a_revert_pins_the_cut_instead_of_a_lost_rotation_and_survives_a_reload() {
 }
 
 #[test]
+fn the_backfill_waits_for_the_block_in_which_the_upgrade_fell() {
+    let (mut leader, mut checkpoints) = (Leader::new(), Vec::new());
+    for (checkpoint_count, is_complete) in [(80, false), (140, true)] {
+        while checkpoints.len() < checkpoint_count {
+            let is_serial = checkpoints.len() < 70;
+            checkpoints.push(leader.commit_proposal(Proposal { is_serial, ..Proposal::default() }));
+        }
+        let batch = leader.build_view().reader.plan_hash_batch().unwrap().unwrap();
+        leader.state.apply_recovery_command(&mut leader.store, RecoveryCommand::StoreHashes(batch));
+        leader.reload_state();
+        let next_batch = leader.build_view().reader.plan_hash_batch();
+        assert_eq!(matches!(next_batch, Ok(None)), is_complete, "{next_batch:?}");
+    }
+    let view = leader.store.get_view();
+    assert!(checkpoints[..127].iter().all(|it| matches_local_hash(&view, it).unwrap()));
+}
+
+#[test]
 fn the_backfill_stores_the_hashes_of_an_earlier_release() {
     let mut leader = Leader::new();
     let build_proposal = |index| Proposal { is_serial: index < 2_100, ..Proposal::default() };
