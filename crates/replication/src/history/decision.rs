@@ -307,6 +307,18 @@ mod tests {
     }
 
     #[test]
+    fn two_returned_disks_run_beside_a_survivor() {
+        let [lagging, ..] = start_history([18, 19, 20].map(|index| build_legacy_report(3, index)));
+        let state = HistoryState::new(lagging.state.stored.clone(), 0, 7);
+        let backup = HistoryReport { state, ..lagging.clone() };
+        let [mut survivor, ..] = start_history([&lagging, &backup, &backup].map(Clone::clone));
+        survivor.last_log_id = Some(LogId { term: 5, index: 23 });
+        let returned = HistoryReport { last_log_id: Some(LogId { term: 4, index: 30 }), ..lagging };
+        let reports = [&returned, &returned, &survivor].map(Clone::clone);
+        assert_eq!(decide_history(0, &reports), Decision::Run);
+    }
+
+    #[test]
     fn no_legacy_log_joins_or_outvotes_a_group_that_has_run_since_its_upgrade() {
         let reports = start_history([18, 19, 20].map(|index| build_legacy_report(3, index)));
         let [idle, ..] = reports;
