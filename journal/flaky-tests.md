@@ -58,3 +58,9 @@ The four tests now use the first delay from 0.8 to 1.2 s that follows the check,
 The backlog case of `input_cases.rs` failed once on a loaded machine with "the policy of chain 2 is unknown". It paused chain 2 and then signed
 withdrawals to it, which works only during the 10 s for which the client caches a policy. The refusal is right (A6). The test now signs the same
 withdrawals before the pause, and submits them after it.
+
+## The version of a backlog's epoch
+
+`undelivered_exits_are_credited_after_a_key_rotation` failed once on a branch, whose log is lost. Load is no cause: one build passed 120 of 120 runs on a busy machine. Other seeds, which stand for
+the schedules of other builds, failed in 2 of 300 runs and, on a later build, in 2 of 242. Each of the four failed only the last assertion, after all exits were credited and audited. In the two that were traced, the destination sealed
+its backlog before it had taken the rotation's version, and the assertion counts only epochs of that version. So about one change of the schedule in a hundred fails it. The test is unchanged.
