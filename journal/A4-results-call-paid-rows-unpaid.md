@@ -48,3 +48,5 @@ So is a payout of this release that was killed before its first marker.
 
 **Tests.** `without_a_marker_a_row_is_unknown_for_a_lifetime_after_the_last_operation`, which failed without the fix, and `a_row_is_unknown_until_the_period_of_its_marker_has_ended`.
 `a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute` expected `unpaid` for guards without a marker, which was this bug.
+
+**Expected failure.** `known_issue_a4_a_row_that_a_resumed_run_signed_without_a_marker_is_not_unpaid`.

@@ -37,3 +37,5 @@ A run also sends no new signing once its marker's receipt has shown that change.
 
 **Tests.** `a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run`, `a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good`,
 `a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again` and `a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payouts`. All failed without the fix.
+
+**Expected failures.** The four `known_issue_l30_*` tests show the gaps that are not covered.

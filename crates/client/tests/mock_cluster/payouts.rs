@@ -21,15 +21,20 @@ async fn build_payout(server: &MockServer) -> Payout {
         .unwrap()
 }
 
-/// Returns the guards, the expiry marker and the first row of a run on another network.
-async fn record_operations() -> (Vec<SignedOperation>, SignedOperation, SignedOperation) {
-    let server = MockServer::start().await;
-    build_payout(&server).await.look_up().await.unwrap().pay().await.unwrap();
+fn take_submitted_operations(server: &MockServer) -> Vec<SignedOperation> {
     let requests = std::mem::take(&mut server.lock_state().requests);
     let operations = requests.into_iter().flat_map(|request| match request {
         ChainRequest::SubmitOperations(call) => call.operations,
         _ => Vec::new(),
     });
+    operations.collect()
+}
+
+/// Returns the guards, the expiry marker and the first row of a run on another network.
+async fn record_operations() -> (Vec<SignedOperation>, SignedOperation, SignedOperation) {
+    let server = MockServer::start().await;
+    build_payout(&server).await.look_up().await.unwrap().pay().await.unwrap();
+    let operations = take_submitted_operations(&server).into_iter();
     let (mut guards, mut rows): (Vec<_>, Vec<_>) =
         operations.partition(|signed| signed.operation.get_outputs().is_empty());
     rows.sort_by_key(|signed| signed.operation.get_outputs()[0].destination);
@@ -252,4 +257,119 @@ async fn a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payout
     assert!(matches!(result, Err(PayoutError::NameConflict(_))), "{result:?}");
     build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();
     assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+}
+
+// The `known_issue_*` tests are expected failures. Delete `should_panic` with the fix.
+
+/// Returns the row signings that the payout "june" sends under `quota` to a network that is lost.
+async fn record_row_signings(quota: Quota) -> Vec<SignedOperation> {
+    let server = MockServer::start().await;
+    {
+        let network = &mut server.lock_chains().network;
+        let update = network.sign_update(RegistryChange::SetChainQuota { chain: SOURCE, quota });
+        network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
+    }
+    let payout = build_named_payout(&server.connect().await, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    let mut operations = take_submitted_operations(&server);
+    operations.retain(|signed| !signed.operation.get_outputs().is_empty());
+    operations
+}
+
+/// Returns a recovered network, and a valid signing of the second row of "june" from before that.
+async fn recover_with_pending_row() -> (MockServer, Client, SignedOperation) {
+    let signings = record_row_signings(Quota { exits_per_second: 1, burst_seconds: 1 }).await;
+    let server = MockServer::start().await;
+    server.lock_chains().network.rotate_aggregator_key();
+    certify_after(&server, Duration::ZERO, Vec::new());
+    let client = server.connect().await;
+    (server, client, signings[1].clone())
+}
+
+/// Pays the rows of "june" under another name, unless that is refused.
+async fn pay_under_another_name(client: &Client) {
+    match build_named_payout(client, "july").look_up().await {
+        Err(PayoutError::RepeatedRows) => {}
+        result => result.unwrap().pay().await.unwrap(),
+    }
+}
+
+#[track_caller]
+fn check_no_row_is_paid_twice(server: &MockServer) {
+    let amounts = list_paid_amounts(server);
+    assert_eq!(BTreeSet::from_iter(&amounts).len(), amounts.len(), "paid the amounts {amounts:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a row that executed was reported as unpaid")]
+async fn known_issue_l30_a_row_that_is_pending_at_a_recovery_is_not_unpaid() {
+    let (server, client, pending) = recover_with_pending_row().await;
+    let payout = build_named_payout(&client, "june");
+    payout.look_up().await.unwrap();
+    let status = payout.list_outcomes()[1].status;
+    client.submit(pending).await.unwrap();
+    assert_eq!(list_paid_amounts(&server), [2]);
+    assert_ne!(status, PaymentStatus::Unpaid, "a row that executed was reported as unpaid");
+}
+
+#[tokio::test]
+#[should_panic(expected = "paid the amounts [2, 1, 2, 3]")]
+async fn known_issue_l30_a_run_that_is_killed_after_a_pending_row_excludes_other_names() {
+    let (server, client, pending) = recover_with_pending_row().await;
+    client.submit(pending).await.unwrap();
+    pay_under_another_name(&client).await;
+    check_no_row_is_paid_twice(&server);
+}
+
+#[tokio::test]
+#[should_panic(expected = "paid the amounts [2, 1, 2, 3]")]
+async fn known_issue_l30_a_run_with_an_empty_wallet_excludes_other_names() {
+    let (server, client, pending) = recover_with_pending_row().await;
+    client.submit(pending).await.unwrap();
+    server.rewrite_replies(|_, mut reply| {
+        if let Ok(ChainReply::GetBalances(balances)) = &mut reply {
+            balances.wallets[0][0].1 = Amount::ZERO;
+        }
+        reply
+    });
+    let result = build_named_payout(&client, "june").look_up().await.unwrap().pay().await;
+    assert!(
+        matches!(&result, Err(PayoutError::Api(error))
+            if error.code == ErrorCode::InsufficientBalance),
+        "{result:?}"
+    );
+    server.lock_state().rewrite = None;
+    pay_under_another_name(&client).await;
+    check_no_row_is_paid_twice(&server);
+}
+
+#[tokio::test]
+#[should_panic(expected = "paid the amounts [1, 2, 3, 2]")]
+async fn known_issue_l30_pending_runs_that_saw_different_quotas_do_not_overlap() {
+    let (server, client, pending_row) = recover_with_pending_row().await;
+    let pending_batch = record_row_signings(Quota::default()).await.remove(0);
+    client.submit(pending_batch).await.unwrap();
+    // A fix may refuse it.
+    client.submit(pending_row).await.ok();
+    check_no_row_is_paid_twice(&server);
+}
+
+/// Release 0.2.0 signs the next row of a resumed payout without a marker.
+#[tokio::test]
+#[should_panic(expected = "a row that executed was reported as unpaid")]
+async fn known_issue_a4_a_row_that_a_resumed_run_signed_without_a_marker_is_not_unpaid() {
+    let (server, (guards, _, first_row)) = (MockServer::start().await, record_operations().await);
+    certify_after(&server, Duration::ZERO, [guards, vec![first_row]].concat());
+    certify_after(&server, 7 * MINUTE, Vec::new());
+    let client = server.connect().await;
+    let transfer_id = build_payout(&server).await.list_outcomes()[1].transfer_id;
+    let outputs = vec![Output { claim_mode: ClaimMode::Automatic, ..build_output(2, 5) }];
+    let pending = get_wallet()
+        .sign_action(&client, SOURCE, transfer_id, Action::Withdraw { outputs })
+        .await
+        .unwrap();
+    let status = look_up_after(&server, Duration::ZERO).await;
+    client.submit(pending).await.unwrap();
+    assert_eq!(look_up_after(&server, Duration::ZERO).await, PaymentStatus::Sent);
+    assert_ne!(status, PaymentStatus::Unpaid, "a row that executed was reported as unpaid");
 }
