@@ -20,3 +20,12 @@ other currencies. Under an unknown header, a number with two decimals is an amou
 A whole number that is a registered chain is still refused under an unknown header. `Dependents` = 2 and `Ziel` = 2 are the same input, and the second would be paid on the wrong chain.
 
 **Tests.** `flags_codes_times_and_amounts_in_other_columns_are_accepted` and `a_column_that_has_the_default_token_holds_no_other_text`. Both failed without the fix.
+
+## Other currencies
+
+That list had only 25 codes, so `AED` under `Cur` or `Währung` passed, and the row was paid in the token of `--token`. The list now has all codes of ISO 4217 and common
+cryptocurrencies. Under a header with a word for currency, any three or four capitals count again. Counting them under every header would refuse `CEO` and `LEE` again.
+
+**Cost.** A cell such as `ALL` or `BOB` is refused under an unknown header. **Not covered.** An unknown code under an unknown header.
+
+**Test.** `an_unlisted_currency_contradicts_the_default_token`, which failed without the fix.

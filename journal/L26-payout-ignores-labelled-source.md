@@ -29,3 +29,5 @@ unknown header: that file is paid once, by the payer that the command names.
 Another independent tester, a model, hid the chain beside the sender's address, and in `1-4711` (`cli/payout_ignores_chain_beside_address.py`). The check skipped cells with an address, and took joined
 numbers for a date. It now removes addresses first, and splits at `-`, `/` and `:` unless the groups form a date or time. Both tests have those forms, and failed with them before.
 A chain inside a date, a time or a decimal number is still not recognized.
+
+**Expected failure.** `known_issue_l26_payers_that_are_named_only_in_words_are_refused`.

@@ -56,10 +56,24 @@ const NOTE_WORD: &str = "note";
 const FREE_TEXT_NAMES: &[&str] = &["comment", "description", "error", "memo", "remark"];
 /// These join the numbers of a date, or a chain and an account as in `1-4711`.
 const JOINING_CHARACTERS: [char; 3] = ['-', '/', ':'];
-/// These are tokens even if the network does not list them.
+/// The codes of ISO 4217. These are tokens even if the network does not list them.
 const CURRENCY_CODES: &str = "\
-    AUD BRL BTC CAD CHF CNY CZK DKK ETH EUR GBP HKD INR JPY KRW MXN NOK NZD PLN SEK SGD USD USDC \
-    USDT ZAR";
+    AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN \
+    BWP BYN BZD CAD CDF CHE CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP \
+    ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR \
+    ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD \
+    MMK MNT MOP MRU MUR MVR MWK MXN MXV MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR \
+    PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP SZL \
+    THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD USN UYI UYU UYW UZS VED VES VND VUV WST XAF \
+    XAG XAU XBA XBB XBC XBD XCD XCG XDR XOF XPD XPF XPT XSU XTS XUA XXX YER ZAR ZMW ZWG ZWL";
+/// So are these common codes outside ISO 4217.
+const OTHER_CURRENCY_CODES: &str = "\
+    ADA AVAX BNB BTC BUSD CNH DAI DOGE DOT ETH EURC LTC RMB SOL TRX TUSD USDC USDT WBTC WETH XLM \
+    XRP";
+/// Under a name with one of these words, any 3 or 4 capital letters are a token.
+const CURRENCY_WORDS: &str = "\
+    asset ccy coin crypto cur curr currency devise divisa moeda moneda monnaie symbol ticker \
+    token valuta waehrung wahrung waluta währung";
 /// A column whose name has only these words holds neither chains nor tokens.
 const METADATA_WORDS: &str = "\
     # amount at batch bonus category center centre client code cost count country created customer \
@@ -93,6 +107,8 @@ struct ColumnChecks {
     role: ColumnRole,
     chain_cells: ChainCells,
     may_name_token: bool,
+    /// Its name has one of [`CURRENCY_WORDS`].
+    has_currency_word: bool,
     /// Its name allows it to hold the paying chain.
     may_name_source: bool,
     /// The result of [`names_two_sources`].
@@ -183,6 +199,9 @@ fn classify_column(name: &str, has_destination_column: bool) -> Option<ColumnChe
         role,
         chain_cells,
         may_name_token: !is_metadata,
+        has_currency_word: CURRENCY_WORDS
+            .split(' ')
+            .any(|expected| words.iter().any(|word| matches_word(word, expected))),
         may_name_source: !is_metadata && !names_only(DESTINATION_WORDS),
         has_two_sources: false,
         has_default_token: false,
@@ -257,9 +276,13 @@ fn names_two_sources(
 }
 
 /// Returns whether `text` is a currency code, or a token id that is not also a time.
-fn has_token_form(text: &str) -> bool {
+fn has_token_form(text: &str, has_currency_word: bool) -> bool {
     let is_id = text.parse::<TokenId>().is_ok_and(|token| token.to_string() == text);
-    CURRENCY_CODES.split(' ').any(|code| code == text) || (is_id && read_time(text).is_none())
+    let mut codes = CURRENCY_CODES.split(' ').chain(OTHER_CURRENCY_CODES.split(' '));
+    let is_code = (3..=4).contains(&text.len())
+        && text.bytes().all(|byte| byte.is_ascii_uppercase())
+        && (has_currency_word || codes.any(|code| code == text));
+    is_code || (is_id && read_time(text).is_none())
 }
 
 impl<'a> PayerColumns<'a> {
@@ -380,7 +403,11 @@ impl<'a> PayerColumns<'a> {
         let token = self.token_cells.parse_cell(text).ok();
         let is_listed = token.is_some_and(|token| self.tokens.get_listing(token).is_some());
         let is_token = match get_cell(cells, self.sheet.columns.token) {
-            "" => is_listed || checks.has_default_token || has_token_form(text),
+            "" => {
+                is_listed
+                    || checks.has_default_token
+                    || has_token_form(text, checks.has_currency_word)
+            }
             _ => is_listed && read_time(text).is_none(),
         };
         (checks.may_name_token && is_token && token != Some(entry.token))

@@ -412,3 +412,31 @@ fn flags_codes_times_and_amounts_in_other_columns_are_accepted() {
     assert!(is_file_accepted("Overtime;token;to;amount\n0:00;TIN;@;1", 0));
     assert!(is_file_accepted("To chain;destination;to;amount\n0;0;@;1\n1;1;@;1", 0));
 }
+
+#[test]
+fn an_unlisted_currency_contradicts_the_default_token() {
+    let build_file = |(name, code)| format!("{name};to;amount\n{code};@;1");
+    let cases = [
+        ("Cur", "AED"),
+        ("Währung", "AED"),
+        ("Waluta", "THB"),
+        ("", "XAU"),
+        ("Paid in", "DAI"),
+        ("Cur", "WXYZ"),
+        ("WÄHRUNG", "XYZ"),
+        ("Payout cur.", "XYZ"),
+    ];
+    for text in cases.map(build_file) {
+        check_refusals(&[&text], "is not the row's token 0:0");
+    }
+    assert!(is_file_accepted(&build_file(("Cur", "GOLD")), 0));
+}
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "chains 0 and 2 both pay every row")]
+fn known_issue_l26_payers_that_are_named_only_in_words_are_refused() {
+    let text = "Paid from;to;amount\nRetail;@;1\nTreasury;@;2";
+    let is_paid_twice = is_file_accepted(text, 0) && is_file_accepted(text, 2);
+    assert!(!is_paid_twice, "chains 0 and 2 both pay every row");
+}
