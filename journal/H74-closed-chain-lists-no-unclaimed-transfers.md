@@ -9,3 +9,5 @@
 **Cost.** On a stopped chain, up to 16,384 look-ups for a call, in the client's own queue. **Not covered.** A wallet with a claim in an uncertified epoch.
 
 **Test.** `a_closed_chain_lists_the_unclaimed_transfers_of_a_wallet_that_has_a_claimed_one`, which failed without the fix.
+
+**Expected failure.** `known_issue_h74_a_closed_chain_lists_unclaimed_transfers_beside_an_uncertified_claim`.

@@ -1,5 +1,7 @@
 //! What public calls answer about a chain that is paused, closed or down.
 
+use std::time::Duration;
+
 use buttonwood_client::listings::PageRequest;
 use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
 use buttonwood_deployment::list_replicas;
@@ -51,6 +53,29 @@ async fn a_closed_chain_lists_the_unclaimed_transfers_of_a_wallet_that_has_a_cla
     let report = network.run(&format!("unclaimed --chain 1 {}", bob.get_address())).expect_json();
     let [transfer] = &report["transfers"].as_array().unwrap()[..] else { panic!("{report}") };
     assert_eq!(transfer["position"], receipt.get_exits()[1].position.to_string());
+}
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[tokio::test]
+#[should_panic(expected = "an uncertified claim makes the listing fail")]
+async fn known_issue_h74_a_closed_chain_lists_unclaimed_transfers_beside_an_uncertified_claim() {
+    let network = Network::start().await;
+    let Network { client, alice, bob, .. } = &network;
+    let outputs = vec![network.build_output(3, ClaimMode::Manual); 2];
+    let receipt = withdraw_unchecked(client, alice, ChainId(0), outputs).await;
+    network.run("operator --deployment . close-chain 1").expect_json();
+
+    // The chain executes the claim in an epoch that is never certified.
+    let client = client.with_retry_policy(RetryPolicy::from_deadline(Duration::from_secs(20)));
+    client.claim_output(&receipt, 0).await.unwrap_err();
+    let listing = format!("unclaimed --chain 1 {} --timeout-seconds 5", bob.get_address());
+    let mut is_uncertified = false;
+    wait_until("the listing has a transfer or names the uncertified epoch", || {
+        let output = network.run(&listing).stdout;
+        is_uncertified = output.contains("of chain 1 is not certified");
+        is_uncertified || output.contains("\"position\"")
+    });
+    assert!(!is_uncertified, "an uncertified claim makes the listing fail");
 }
 
 #[tokio::test]
