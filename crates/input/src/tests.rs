@@ -440,3 +440,11 @@ fn known_issue_l26_payers_that_are_named_only_in_words_are_refused() {
     let is_paid_twice = is_file_accepted(text, 0) && is_file_accepted(text, 2);
     assert!(!is_paid_twice, "chains 0 and 2 both pay every row");
 }
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "the row is paid in the default token")]
+fn known_issue_l32_an_unknown_currency_under_an_unknown_header_is_refused() {
+    let is_accepted = is_file_accepted("Paid in;to;amount\nWXYZ;@;1", 0);
+    assert!(!is_accepted, "the row is paid in the default token");
+}
