@@ -1,6 +1,6 @@
 # A payout ignores an unknown currency under an unknown header
 
-**Found by** an independent tester, a model, who tried `AED` under `Cur` after the fix of [H35](H35-payout-refuses-ordinary-columns.md).
+**Found by** an independent tester, a model, who tried `AED` under `Cur` after the fix of [H35](H35-payout-refuses-destination-column.md).
 
 **Symptom.** With `--token`, a row whose other column names another currency is paid in the given token. Release 0.2.0 does that for every such column.
 
