@@ -5,11 +5,11 @@
 
 **Cause.** Every such command pushes all records of `deployment`, which has the replacement's from the moment of the decision.
 
-**Fix.** For a withheld replica, commands push the latest record in a published layout. `replace-host` and `replace-replica` still push the records that they issue.
+**Attempted and undone.** In ba28574, commands used the latest record in a published layout for a withheld replica. That fixed `pause-chain` and `publish`, but not
+`rotate-key operator`, which signs only the replacement's record again. Another tester then showed that it blocks a recovery
+(`placement/recovery_with_withheld_replica.py`): bundles that are copied by hand have the replacement's record, so `accept-loss` reached no node with the earlier one.
+That is worse than this bug.
 
-**Cost.** While a replacement is withheld, a command reads every published layout.
+**Left to try.** Let a command connect with all records, but push a withheld one only to a node that needs it, and accept either record when it compares digests.
 
-**Still open.** `rotate-key operator` signs only the replacement's record again, so the old process is shut out (`rotate`). Keeping it would take a second signed record for one
-node in `deployment`. `deploy apply` pushes all records too, after it has tried to start the replacement.
-
-**Test.** `a_returned_replica_and_its_peer_restart_while_its_replacement_is_withheld` now publishes, and failed without the fix.
+**Expected failures.** The script with `pause` and `rotate`, and `full_standby_fences_returned_host.py --publish`.

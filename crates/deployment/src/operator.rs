@@ -48,26 +48,8 @@ impl Operator {
         record: SignedNodeRecord,
         credential: SecretKey,
     ) -> Result<Self, DeploymentError> {
-        Self::from_records(deployment, record, credential, &deployment.list_records())
-    }
-
-    /// Returns an endpoint of the operator that knows only `records`.
-    pub(crate) fn create_endpoint_with_records(
-        &self,
-        records: &[SignedNodeRecord],
-    ) -> Result<Endpoint, DeploymentError> {
-        let (record, credential) = (self.endpoint.get_record(), self.endpoint.get_credential());
-        Ok(Self::from_records(&self.deployment, record, credential.clone(), records)?.endpoint)
-    }
-
-    fn from_records(
-        deployment: &Deployment,
-        record: SignedNodeRecord,
-        credential: SecretKey,
-        records: &[SignedNodeRecord],
-    ) -> Result<Self, DeploymentError> {
-        let genesis = deployment.get_genesis();
-        let endpoint = create_endpoint(Host::real(), genesis, record, credential, records);
+        let (genesis, records) = (deployment.get_genesis(), deployment.list_records());
+        let endpoint = create_endpoint(Host::real(), genesis, record, credential, &records);
         let registry = deployment.read_registry()?;
         endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
         Ok(Self { deployment: deployment.clone(), endpoint })

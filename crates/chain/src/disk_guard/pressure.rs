@@ -183,6 +183,24 @@ mod tests {
         assert_eq!((accepted_count, budget.is_exceeded_by(ChainId(2))), (Some(400), false));
     }
 
+    /// Expected failure. Delete `should_panic` with the fix.
+    #[test]
+    #[should_panic(expected = "the source is stopped although the replica has not grown")]
+    fn known_issue_h96_claims_that_took_no_space_stop_no_source() {
+        let space =
+            DiskSpace { size_bytes: 10_000_000, available_bytes: 800 * STORED_CLAIM_BYTES * 8 };
+        let mut baseline = None;
+        GrowthBaseline::assess_disk(&mut baseline, space, 0);
+        let mut before_flush = baseline.unwrap().compute_claim_budget(space, 0);
+        (0..401).for_each(|_| before_flush.record_claim(ChainId(1)));
+        let mut after_flush = baseline.unwrap().compute_claim_budget(space, 1);
+        after_flush.merge_counts(&before_flush);
+        assert!(
+            !after_flush.is_exceeded_by(ChainId(1)),
+            "the source is stopped although the replica has not grown"
+        );
+    }
+
     #[test]
     fn one_exhausted_disk_does_not_stop_a_chain() {
         assert_eq!(describe_refusal(&[None, Some(Exhausted), None]), None);

@@ -27,7 +27,6 @@ use tokio::time::Instant;
 pub use self::publication::Publication;
 use crate::error::refuse_change;
 use crate::layout::REGISTRY_FILE;
-use crate::placement::list_publishable_records;
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
 
@@ -90,8 +89,7 @@ impl RegistryAdmin {
         raise_open_file_limit();
         deployment.read_operator_key()?;
         let (deployment, lock) = deployment.lock_and_reopen()?;
-        let records = list_publishable_records(&deployment)?;
-        let endpoint = Operator::new(&deployment)?.create_endpoint_with_records(&records)?;
+        let endpoint = Operator::new(&deployment)?.get_endpoint().clone();
         let registry = deployment.read_registry()?;
         Ok(Self {
             deployment,

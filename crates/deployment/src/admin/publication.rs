@@ -38,16 +38,12 @@ impl RegistryAdmin {
         self.update_nodes_with_spacing(self.list_all_nodes(), GRADUAL_PUSH_SPACING).await;
     }
 
-    /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down. The records of
-    /// `excluded_nodes` are pushed even if their replacements are withheld, because they revoke a machine.
+    /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down.
     pub async fn publish_records(
         deployment: &Deployment,
         excluded_nodes: &[NodeId],
     ) -> Result<Publication, DeploymentError> {
         let admin = Self::open_offline(deployment, PUSH_TIMEOUT)?;
-        for node in excluded_nodes {
-            admin.endpoint.get_directory().insert_record(admin.deployment.get_record(*node)?);
-        }
         let mut nodes = admin.list_all_nodes();
         nodes.retain(|node| !excluded_nodes.contains(node));
         Ok(admin.publish_to(nodes).await)

@@ -26,5 +26,4 @@ pub use self::apply::apply_topology;
 pub use self::controller::{ControllerOptions, run_controller};
 pub(crate) use self::editor::{PlacementEditor, initialize_placement};
 pub use self::plan::{NodeMove, TopologyPlan};
-pub(crate) use self::publication::list_publishable_records;
 pub(crate) use self::state::{Hosting, Placement};

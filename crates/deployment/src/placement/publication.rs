@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use buttonwood_protocol::{NodeId, SignedNodeRecord};
+use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Host;
 
-use super::{Placement, PlacementEditor};
+use super::PlacementEditor;
 use crate::files::{PUBLISHED_BUNDLE, SECRET_MODE, create_directory, get_parent, replace_file};
 use crate::membership_files::LEARNED_FILE;
 use crate::{
@@ -26,33 +26,6 @@ pub(super) fn read_published(
     let read =
         path.exists().then(|| PUBLISHED_BUNDLE.read(&path, Some(deployment.get_network_id())));
     Ok(read.transpose()?.map(|(_, published)| published))
-}
-
-/// Returns the deployment's records, but for a withheld replica the latest in a published layout. The
-/// record of a replacement that has never been released would only fence the old process.
-pub(crate) fn list_publishable_records(
-    deployment: &Deployment,
-) -> Result<Vec<SignedNodeRecord>, DeploymentError> {
-    let (mut records, placement) = (deployment.list_records(), Placement::read(deployment)?);
-    let Some(placement) = placement.filter(|it| !it.withheld_replicas.is_empty()) else {
-        return Ok(records);
-    };
-    let (registry, mut published) = (deployment.read_registry()?, Vec::new());
-    for &supervisor in placement.supervisors.values() {
-        if let Some((_, contents)) = read_published(deployment, supervisor)? {
-            let records = contents.decode_records(deployment.get_network_id())?.into_iter();
-            published
-                .extend(records.filter(|it| placement.withheld_replicas.contains(&it.record.node)));
-        }
-    }
-    for signed in &mut records {
-        let candidates = published.iter().filter(|it| it.record.node == signed.record.node);
-        let latest = candidates.max_by_key(|it| it.record.incarnation);
-        if let Some(latest) = latest.filter(|it| it.is_signed_by_current_key(&registry)) {
-            *signed = latest.clone();
-        }
-    }
-    Ok(records)
 }
 
 /// Returns whether a node writes `name`, in case it has been run from the deployment's own directory.
