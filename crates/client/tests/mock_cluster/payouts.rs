@@ -6,7 +6,7 @@ use std::time::Duration;
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
 use buttonwood_client::protocol::*;
-use buttonwood_client::{Client, ErrorCode};
+use buttonwood_client::{Client, ErrorCode, RetryPolicy};
 
 use crate::mock_server::*;
 
@@ -28,6 +28,18 @@ fn take_submitted_operations(server: &MockServer) -> Vec<SignedOperation> {
         _ => Vec::new(),
     });
     operations.collect()
+}
+
+fn take_row_signings(server: &MockServer) -> Vec<SignedOperation> {
+    let mut operations = take_submitted_operations(server);
+    operations.retain(|signed| !signed.operation.get_outputs().is_empty());
+    operations
+}
+
+fn set_quota(server: &MockServer, quota: Quota) {
+    let network = &mut server.lock_chains().network;
+    let update = network.sign_update(RegistryChange::SetChainQuota { chain: SOURCE, quota });
+    network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
 }
 
 /// Returns the guards, the expiry marker and the first row of a run on another network.
@@ -147,10 +159,7 @@ async fn a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run() 
     for (delay, expected_id_count) in [(Duration::ZERO, 3), (7 * MINUTE, 1)] {
         let server = MockServer::start().await;
         for quota in [Quota { exits_per_second: 1, burst_seconds: 1 }, Quota::default()] {
-            let network = &mut server.lock_chains().network;
-            let update =
-                network.sign_update(RegistryChange::SetChainQuota { chain: SOURCE, quota });
-            network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
+            set_quota(&server, quota);
         }
         server.lock_chains().network.rotate_aggregator_key();
         for delay in [Duration::ZERO, delay] {
@@ -259,21 +268,64 @@ async fn a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payout
     assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
 }
 
+/// Returns a network whose source once had a small quota, 7 minutes after a key rotation.
+async fn start_with_old_rotation() -> MockServer {
+    let server = MockServer::start().await;
+    set_quota(&server, Quota { exits_per_second: 1, burst_seconds: 1 });
+    set_quota(&server, Quota::default());
+    server.lock_chains().network.rotate_aggregator_key();
+    for delay in [Duration::ZERO, 7 * MINUTE] {
+        certify_after(&server, delay, Vec::new());
+    }
+    server
+}
+
+/// Pays "june" while the source's certificates before its latest one are `UNAVAILABLE`.
+async fn pay_without_old_certificates(server: &MockServer) -> Result<(), PayoutError> {
+    let client = server.connect().await;
+    let latest_height = client.get_certificate(SOURCE, None).await.unwrap().header.height;
+    server.rewrite_replies(move |chain, reply| match &reply {
+        Ok(ChainReply::GetCertificate(certificate))
+            if chain == SOURCE && certificate.header.height < latest_height =>
+        {
+            refuse_call(ErrorCode::Unavailable)
+        }
+        _ => reply,
+    });
+    // A zero deadline allows one attempt for each call.
+    let client = client.with_retry_policy(RetryPolicy::from_deadline(Duration::ZERO));
+    build_named_payout(&client, "june").look_up().await?.pay().await
+}
+
+/// A run that fell back to single rows would overlap the whole batch of a run whose read succeeded.
+#[tokio::test]
+async fn a_failed_certificate_read_causes_no_part_that_overlaps_another_run_after_a_recovery() {
+    let (healthy, degraded) = (start_with_old_rotation().await, start_with_old_rotation().await);
+    let payout = build_named_payout(&healthy.connect().await, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    if let Err(error) = pay_without_old_certificates(&degraded).await {
+        assert!(matches!(&error, PayoutError::Api(error) if error.is_retriable()), "{error:?}");
+    }
+
+    // The recovery voids the first part of the degraded run. Both runs then retry a signing.
+    let recovered = start_with_old_rotation().await;
+    let client = recovered.connect().await;
+    client.submit(take_row_signings(&healthy).remove(0)).await.unwrap();
+    if let Some(pending_part) = take_row_signings(&degraded).into_iter().nth(1) {
+        client.submit(pending_part).await.ok();
+    }
+    assert_eq!(list_paid_amounts(&recovered), [1, 2, 3]);
+}
+
 // The `known_issue_*` tests are expected failures. Delete `should_panic` with the fix.
 
 /// Returns the row signings that the payout "june" sends under `quota` to a network that is lost.
 async fn record_row_signings(quota: Quota) -> Vec<SignedOperation> {
     let server = MockServer::start().await;
-    {
-        let network = &mut server.lock_chains().network;
-        let update = network.sign_update(RegistryChange::SetChainQuota { chain: SOURCE, quota });
-        network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
-    }
+    set_quota(&server, quota);
     let payout = build_named_payout(&server.connect().await, "june");
     payout.look_up().await.unwrap().pay().await.unwrap();
-    let mut operations = take_submitted_operations(&server);
-    operations.retain(|signed| !signed.operation.get_outputs().is_empty());
-    operations
+    take_row_signings(&server)
 }
 
 /// Returns a recovered network, and a valid signing of the second row of "june" from before that.
@@ -352,6 +404,14 @@ async fn known_issue_l30_pending_runs_that_saw_different_quotas_do_not_overlap()
     // A fix may refuse it.
     client.submit(pending_row).await.ok();
     check_no_row_is_paid_twice(&server);
+}
+
+#[tokio::test]
+#[should_panic(expected = "injected")]
+async fn known_issue_h97_a_new_payout_needs_no_old_certificate() {
+    let server = start_with_old_rotation().await;
+    pay_without_old_certificates(&server).await.unwrap();
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
 }
 
 /// Release 0.2.0 signs the next row of a resumed payout without a marker.

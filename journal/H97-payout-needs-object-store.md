@@ -1,0 +1,23 @@
+# H97: a new payout needs the object store after a key rotation
+
+**Open.** A regression of 0d5061c, the second fix of L30.
+
+**Found by** an independent tester, a model (`leads/payout_needs_object_store.py`). The source's quota was once small, the aggregator's key was rotated, and the object store was down.
+Single transfers settled, but a new payout exited 4 after its deadline of 60 s. With the store back, the same command exited 0.
+
+**Cause.** `may_have_orphaned_parts` looks for an epoch under the present key that is over 6 minutes old, and the default offload delay is 5 minutes. The look-up returns the error of that read.
+
+**What failed.** A timeout of 5 s for those reads, with `true` as the answer after a retriable error. The payout then proceeds, with one row in each operation. That answer is safe against a past recovery, but not against the next one:
+
+1. Two runs of one payout overlap. One has read the certificate and signs the whole batch. The other's read has failed, so it signs single rows.
+2. The first single row executes, and its run signs the second.
+3. A recovery voids the first row. Both pending signings execute, because their ids differ.
+
+The mock cluster then paid the amounts `[1, 2, 3, 2]`. This is L30's gap for runs with different part sizes, which a store outage would open at any time after a rotation. The change was discarded.
+The answer `false` would bring back the overlap that 0d5061c fixed.
+
+**Not tried.** Bisect for the oldest readable epoch under the present key, and wait until the source has an epoch that is 6 minutes newer. That takes about a minute with the default offload delay, but up to 6 with a short one, and needs a source that certifies epochs meanwhile.
+Or record the time of a key's retirement in the registry, which needs no old certificate but changes a signed format.
+
+**Tests.** `known_issue_h97_a_new_payout_needs_no_old_certificate` is the expected failure.
+`a_failed_certificate_read_causes_no_part_that_overlaps_another_run_after_a_recovery` passes, and failed with the discarded change.
