@@ -21,3 +21,6 @@ Test: `renewed_reservation_ends_only_if_it_has_kept_a_nearly_full_bucket_unused`
 **Limit.** The wait is that of an equal share, so it grows with the number of addresses.
 
 **Tests.** `large_withdrawal_waits_only_until_an_equal_share_covers_it`, `small_withdrawal_leaves_its_clients_reservation_to_the_large_one` and `exits_during_a_removed_reservation_count_only_for_earlier_ones`.
+
+A further tester's `hub/deadline_starves_second_large_withdrawal.py` showed that this deadline also ended the reservations behind one that was then used. An honest client that needed over 5 s
+of refills got no receipt in 170 s. A used reservation now clears the others' deadlines. Test: `used_reservation_passes_no_deadline_to_the_next`.

@@ -70,6 +70,8 @@ impl QuotaQueue {
     fn remove_fulfilled(&mut self) {
         while self.reservations.front().is_some_and(|it| self.get_remaining_count(it.client) == 0) {
             self.remove_reservation(0);
+            // The quota was not held back in vain, and the next reservation may need a whole refill.
+            self.reservations.iter_mut().for_each(|reservation| reservation.deadline = None);
         }
     }
 
@@ -187,6 +189,19 @@ mod tests {
             queue.remove_expired(now + RESERVATION_TIMEOUT);
             assert_eq!(queue.get_reserved_count(ClientId(1)), expected_count);
         }
+    }
+
+    #[test]
+    fn used_reservation_passes_no_deadline_to_the_next() {
+        let (mut queue, now) = (QuotaQueue::default(), Instant::now());
+        queue.record_refusal(ClientId(0), 400, QUOTA, now);
+        queue.record_refusal(ClientId(1), 400, QUOTA, now);
+        queue.record_exits(ClientId(2), 400);
+        queue.record_unused_quota(400, QUOTA, now);
+        queue.record_exits(ClientId(0), 400);
+        queue.record_refusal(ClientId(1), 400, QUOTA, now + RESERVATION_TIMEOUT / 2);
+        queue.remove_expired(now + RESERVATION_TIMEOUT);
+        assert_eq!(list_reserved_counts(&queue), [400, 0, 400]);
     }
 
     #[test]
