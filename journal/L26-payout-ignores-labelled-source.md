@@ -31,3 +31,5 @@ numbers for a date. It now removes addresses first, and splits at `-`, `/` and `
 A chain inside a date, a time or a decimal number is still not recognized.
 
 **Expected failure.** `known_issue_l26_payers_that_are_named_only_in_words_are_refused`.
+
+**Also open.** A tester's `cli/payout_reads_account_as_year.py` has the accounts `0-2001` and `1-2001`, which read as dates, so both chains pay every row. That tester also saw `01/15` under `Pay period` refused.

@@ -39,3 +39,5 @@ A run also sends no new signing once its marker's receipt has shown that change.
 `a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again` and `a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payouts`. All failed without the fix.
 
 **Expected failures.** The four `known_issue_l30_*` tests show the gaps that are not covered.
+
+**Also open.** In a tester's `cli/funded_payout_stuck_after_recovery.py`, the wallet holds exactly the unpaid rows after a recovery has voided the guards. Their amounts reach the file's total, so each run exits 4 until a top-up.

@@ -204,6 +204,24 @@ mod tests {
         assert_eq!(list_reserved_counts(&queue), [400, 0, 400]);
     }
 
+    /// Expected failure. Delete `should_panic` with the fix.
+    #[test]
+    #[should_panic(expected = "the first client has lost its turn")]
+    fn known_issue_s14_reservation_outlasts_another_clients_share_of_a_full_bucket() {
+        let (mut queue, now) = (QuotaQueue::default(), Instant::now());
+        queue.record_refusal(ClientId(0), 400, QUOTA, now);
+        queue.record_exits(ClientId(1), 400);
+        queue.record_unused_quota(350, QUOTA, now);
+        queue.record_exits(ClientId(2), 350);
+        queue.record_refusal(ClientId(0), 400, QUOTA, now + RESERVATION_TIMEOUT / 2);
+        queue.remove_expired(now + RESERVATION_TIMEOUT);
+        assert_eq!(
+            queue.get_reserved_count(ClientId(1)),
+            400,
+            "the first client has lost its turn"
+        );
+    }
+
     #[test]
     fn exits_during_a_removed_reservation_count_only_for_earlier_ones() {
         let (mut queue, now) = (QuotaQueue::default(), Instant::now());
