@@ -13,4 +13,6 @@ replica and then the survivor rename their directories. The group continues the 
 
 **Cost.** Up to 9 bytes in a log record. In this case, two replicas restart twice and copy the state.
 
+**Not covered.** Disks that only 0.2.0 has used: [L28](L28-legacy-disks-cannot-undo-recovery.md).
+
 **Test.** `a_returned_disk_and_a_lagging_survivor_undo_an_unaccepted_recovery`.

@@ -1,4 +1,4 @@
-# Original disks of 0.2.0 could not undo a recovery
+# Original disks of 0.2.0 cannot undo a recovery
 
 **Found by** an independent tester, a model, with `leads/two_original_disks_of_earlier_release.py` and `leads/undone_recovery_of_earlier_release.py`.
 
@@ -6,11 +6,11 @@
 
 **Cause.** To make an upgrade create a [history](L5-discarded-history-overwrites-peers.md), legacy disks counted as never having caught up. So two were no quorum, and a survivor did not remember that it was one.
 
-**Fix.** They count as caught up, and only the quorum excludes them. [L22's rule](L22-undone-recovery-with-survivor.md) then applies, unless two disks have come from the legacy history, which is an upgrade.
+**Attempt (3e2104b, undone).** They count as caught up, and only the quorum excludes them. [L22's rule](L22-undone-recovery-with-survivor.md) then applies, unless two disks have come from the legacy history, which is an upgrade.
 Beside two returned legacy disks, the third replica renames its directory while its history is revocable, and the group continues their log.
 
 **Rejected.** Letting the two run with id 0: a discarded legacy disk could then join them.
 
-**Cost.** The third replica's directory is renamed without the operator.
+**Open.** The attempt caused [L29](L29-discarded-disk-undoes-upgrade.md), which is worse, and was undone. That entry says what a fix needs.
 
-**Test.** `original_legacy_disks_undo_a_recovery_until_it_is_irrevocable`.
+**Expected failures.** `known_issue_l28_original_legacy_disks_undo_a_recovery`, and both scripts.
