@@ -21,3 +21,5 @@ Or record the time of a key's retirement in the registry, which needs no old cer
 
 **Tests.** `known_issue_h97_a_new_payout_needs_no_old_certificate` is the expected failure.
 `a_failed_certificate_read_causes_no_part_that_overlaps_another_run_after_a_recovery` passes, and failed with the discarded change.
+
+The tester showed it only with `offload_delay_ms = 1000` and small segments. Two runs of 9 minutes with the default settings paid.
