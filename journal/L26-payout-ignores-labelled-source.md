@@ -30,6 +30,18 @@ Another independent tester, a model, hid the chain beside the sender's address, 
 numbers for a date. It now removes addresses first, and splits at `-`, `/` and `:` unless the groups form a date or time. Both tests have those forms, and failed with them before.
 A chain inside a date, a time or a decimal number is still not recognized.
 
-**Expected failure.** `known_issue_l26_payers_that_are_named_only_in_words_are_refused`.
+A third tester's `cli/payout_reads_account_as_year.py` had the accounts `0-2001` and `1-2001`, which read as dates, so both chains paid every row. That tester also saw `01/15` under `Pay period` refused.
 
-**Also open.** A tester's `cli/payout_reads_account_as_year.py` has the accounts `0-2001` and `1-2001`, which read as dates, so both chains pay every row. That tester also saw `01/15` under `Pay period` refused.
+## The closed rule
+
+**Fixed.** Each version of the heuristics either missed a payer or refused a good file, and `Retail` under `Paid from` has the same form as `Sales` under `Department`. No rule on names or cells can tell them apart, so the user now does.
+A column is read, verified (`source`, `sender`), a memo from a list of seven names, part of a results file, empty, or declared with `--ignore-column`. Any other refuses the file, with an error that names it. All word lists, currency codes and date rules are deleted, including 0.2.0's for `--token` and `--destination`.
+
+The first fix rejected this option because 0.2.0 documents that other columns are copied. But its compatibility page also says that a release may refuse input that could give a wrong answer, and its example's `invoice` is a memo.
+Accepting a column whose cells are all equal was rejected: `EUR` in every row still contradicts `--token USD`.
+
+**Cost.** A file with other columns needs one option for each, also to resume a payout of 0.2.0. Transfer ids do not depend on those columns. Three scripts that expect such files to be paid now pass the option.
+
+**Not covered.** A user who declares the payer's column ignorable, or writes the payer in a memo or a title row. Allocation files are unchanged: they have no payer and no default.
+
+**Tests.** `an_unknown_column_is_refused_whatever_its_name_and_cells` has the inputs of both former expected failures. `a_file_with_an_unknown_column_is_paid_only_if_that_column_is_ignored` runs the command. The tests of the deleted heuristics are gone.

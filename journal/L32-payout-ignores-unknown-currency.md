@@ -6,8 +6,8 @@
 
 **Cause.** Refusing each cell of three or four capitals also refused `CEO` and `TRUE`, which was H35. Its fix kept only a short list of codes.
 
-**Partly fixed.** Every ISO 4217 code and 22 other common codes count under any header, and any three or four capitals under a header with a currency word.
-The test is `an_unlisted_currency_contradicts_the_default_token`.
+**First fix.** Every ISO 4217 code and 22 other common codes counted under any header, and any three or four capitals under a header with a currency word.
+But under an unknown header, an unknown code has the same form as a job title or a surname.
 
-**Open.** Under an unknown header, an unknown code has the same form as a job title or a surname. The expected failure is
-`known_issue_l32_an_unknown_currency_under_an_unknown_header_is_refused`.
+**Fixed** by [the closed rule](L26-payout-ignores-labelled-source.md#the-closed-rule), which refuses every unknown column and replaces those lists.
+The test is `an_unknown_column_is_refused_whatever_its_name_and_cells`.

@@ -1,6 +1,6 @@
 """UPG-2, CLI-16: a payout file whose `Sender ID` or `Payer number` column holds a customer number is refused.
 
-Release 0.2.0 pays these files. The control names the column `Customer ID`.
+Release 0.2.0 pays these files, and later ones need `--ignore-column`. The control names the column `Customer ID`.
 """
 
 from devnet import ALICE_KEY, Devnet, run_main
@@ -15,9 +15,8 @@ def run_test(is_control):
             recipient = devnet.create_wallet(f"recipient-{index}.key")
             text = f"{header},destination,recipient,token,amount\n48213,1,{recipient},DEV0,10\n"
             (devnet.directory / f"{index}.csv").write_text(text)
-            result = devnet.run_command(
-                "transfer", "--key", ALICE_KEY, "--chain", 0, "--file", f"{index}.csv", "--name", index
-            )
+            options = ["--file", f"{index}.csv", "--name", index, "--ignore-column", header]
+            result = devnet.run_command("transfer", "--key", ALICE_KEY, "--chain", 0, *options)
             if result.exit_code != 0:
                 print(result.report)
                 refused[header] = result.exit_code

@@ -6,17 +6,13 @@ use csv::StringRecord;
 
 use crate::amount::{parse_decimal, parse_token_amount};
 use crate::number::{GROUP_DIGITS, normalize_number, read_number};
-use crate::payer::PayerColumns;
-use crate::sheet::{describe_missing_column, is_blank, normalize_name};
-use crate::token::{TokenCellParser, find_symbol, find_token};
+use crate::payer::{ColumnError, PayerColumns};
+use crate::sheet::{describe_missing_column, is_blank};
+use crate::token::{TokenCellParser, find_token};
 use crate::{BASE_UNIT_SUFFIX, DecimalSeparator, Row, Sheet, refuse_input, refuse_value};
 
 /// A spreadsheet's mark for a cell that it must not reformat.
 const TEXT_MARK: char = '\'';
-/// A column whose name contains one of these may be meant as the chain or the token.
-const CHAIN_WORDS: &[&str] = &["chain", "dest", "network"];
-const TOKEN_WORDS: &[&str] = &["asset", "ccy", "coin", "currency", "symbol", "ticker", "token"];
-const SOURCE_WORDS: &[&str] = &["from", "source"];
 
 /// An amount for an address: a payment or an allocation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +32,7 @@ pub enum AmountUnit {
 
 /// Supplies what a file leaves open.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct EntryOptions {
+pub struct EntryOptions<'a> {
     /// For a missing column or an empty cell.
     pub default_chain: Option<ChainId>,
     /// For a missing column or an empty cell.
@@ -45,6 +41,8 @@ pub struct EntryOptions {
     pub decimal_separator: Option<DecimalSeparator>,
     /// The paying wallet. A row that names another sender, or without it any sender, is refused.
     pub sender: Option<Address>,
+    /// The names of a payout file's columns that affect no payment. Any other unknown column is refused.
+    pub ignored_columns: &'a [String],
 }
 
 pub struct EntryParser<'a> {
@@ -52,11 +50,7 @@ pub struct EntryParser<'a> {
     tokens: &'a TokenList,
     token_cells: TokenCellParser<'a>,
     unit: AmountUnit,
-    options: EntryOptions,
-    /// The unread columns whose names have one of [`CHAIN_WORDS`].
-    chain_like_columns: Vec<usize>,
-    /// The unread columns whose names have one of [`TOKEN_WORDS`].
-    token_like_columns: Vec<usize>,
+    options: EntryOptions<'a>,
     payer_columns: Option<PayerColumns<'a>>,
 }
 
@@ -85,62 +79,41 @@ fn remove_unit(text: &str) -> &str {
     number.trim_end_matches(|character: char| !character.is_alphanumeric())
 }
 
+/// Returns the value for an empty cell of the column with `names`.
+fn require_default<T>(names: &[&str], default: Option<T>) -> Result<T, ApiError> {
+    default.ok_or_else(|| refuse_input(format!("the {} is empty", names[0])))
+}
+
 impl<'a> EntryParser<'a> {
     /// Fails if `sheet` lacks a column for which `options` has no default.
     pub fn new(
         sheet: &'a Sheet<'a>,
         tokens: &'a TokenList,
         unit: AmountUnit,
-        options: EntryOptions,
+        options: EntryOptions<'a>,
     ) -> Result<Self, String> {
-        let Sheet { header, names, columns, .. } = sheet;
+        let Sheet { names, columns, .. } = sheet;
         if columns.chain.is_none() && options.default_chain.is_none() {
             return Err(describe_missing_column(names.chain));
         }
         if columns.token.is_none() && options.default_token.is_none() {
             return Err(describe_missing_column(names.token));
         }
-        let has_word = |index: usize, words: &[&str]| {
-            words.iter().any(|word| normalize_name(&header[index]).contains(word))
-        };
-        let [chain_like_columns, token_like_columns] = [CHAIN_WORDS, TOKEN_WORDS].map(|words| {
-            let unread = (0..header.len()).filter(|index| !columns.contains(*index));
-            unread
-                .filter(|index| has_word(*index, words) && !has_word(*index, SOURCE_WORDS))
-                .collect()
-        });
         let token_cells = TokenCellParser::new(tokens);
-        Ok(Self {
-            sheet,
-            tokens,
-            token_cells,
-            unit,
-            options,
-            chain_like_columns,
-            token_like_columns,
-            payer_columns: None,
-        })
+        Ok(Self { sheet, tokens, token_cells, unit, options, payer_columns: None })
     }
 
-    /// For payments from `source`: also refuses a row whose other cells contradict its payment.
-    /// `chains` are those of the registry.
-    pub fn with_source(self, source: ChainId, chains: impl IntoIterator<Item = ChainId>) -> Self {
-        let payer_columns = Some(PayerColumns::new(
-            self.sheet,
-            self.tokens,
-            source,
-            chains.into_iter().collect(),
-            self.options,
-        ));
-        Self { payer_columns, ..self }
+    /// For payments from `source`: refuses unknown columns, and each row that names another payer.
+    pub fn with_source(self, source: ChainId) -> Result<Self, ColumnError> {
+        let payer_columns = Some(PayerColumns::new(self.sheet, source, self.options)?);
+        Ok(Self { payer_columns, ..self })
     }
 
     pub fn parse_row(&self, row: &Row) -> Result<Entry, Vec<ApiError>> {
         self.check_cell_boundaries(row).map_err(|error| vec![error])?;
         let entry = self.parse_cells(&row.cells);
         let payer_columns = self.payer_columns.as_ref();
-        match payer_columns.and_then(|columns| columns.find_error(&row.cells, entry.as_ref().ok()))
-        {
+        match payer_columns.and_then(|columns| columns.find_error(&row.cells)) {
             Some(error) => Err([vec![error], entry.err().unwrap_or_default()].concat()),
             None => entry,
         }
@@ -235,13 +208,7 @@ impl<'a> EntryParser<'a> {
 
     fn parse_chain(&self, cells: &StringRecord) -> Result<ChainId, ApiError> {
         match get_cell(cells, self.sheet.columns.chain) {
-            "" => {
-                let (names, default) = (self.sheet.names.chain, self.options.default_chain);
-                self.apply_default(cells, names[0], default, |index, text| {
-                    self.chain_like_columns.contains(&index)
-                        && parse_chain_cell(text).ok() != default
-                })
-            }
+            "" => require_default(self.sheet.names.chain, self.options.default_chain),
             text => parse_chain_cell(text),
         }
     }
@@ -249,43 +216,12 @@ impl<'a> EntryParser<'a> {
     fn parse_token(&self, cells: &StringRecord) -> Result<TokenId, ApiError> {
         let text = get_marked_cell(cells, self.sheet.columns.token);
         if text.is_empty() {
-            let (names, default) = (self.sheet.names.token, self.options.default_token);
-            return self.apply_default(cells, names[0], default, |index, text| {
-                match self.token_like_columns.contains(&index) {
-                    true => self.token_cells.parse_cell(text).ok() != default,
-                    false => find_symbol(text, self.tokens).or(default) != default,
-                }
-            });
+            return require_default(self.sheet.names.token, self.options.default_token);
         }
         match text.strip_prefix(TEXT_MARK) {
             Some(text) => find_token(text, self.tokens),
             None => self.token_cells.parse_cell(text),
         }
-    }
-
-    /// Returns `default`, unless `is_contradiction` holds for the index and text of an unread cell.
-    fn apply_default<T>(
-        &self,
-        cells: &StringRecord,
-        name: &str,
-        default: Option<T>,
-        is_contradiction: impl Fn(usize, &str) -> bool,
-    ) -> Result<T, ApiError> {
-        let default = default.ok_or_else(|| refuse_input(format!("the {name} is empty")))?;
-        for (index, column) in self.sheet.header.iter().enumerate() {
-            let text = get_cell(cells, Some(index));
-            if !self.sheet.columns.contains(index)
-                && !text.is_empty()
-                && is_contradiction(index, text)
-            {
-                let cause = format!(
-                    "is not the default {name}, so the row is ambiguous; give each row's {name} in \
-                     a column named {name:?}"
-                );
-                return Err(refuse_value(&format!("in the column {column:?},"), text, &cause));
-            }
-        }
-        Ok(default)
     }
 
     /// Without a `token`, checks only the form of the number and returns `None`.

@@ -58,7 +58,7 @@ pub struct Sheet<'a> {
     has_short_rows: OnceLock<bool>,
 }
 
-pub(crate) fn iterate_addresses(text: &str) -> impl Iterator<Item = &str> {
+fn iterate_addresses(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| !character.is_ascii_alphanumeric())
         .filter(|word| word.len() >= MIN_ADDRESS_LENGTH && word[..3].eq_ignore_ascii_case("bw1"))
 }

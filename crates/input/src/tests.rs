@@ -2,7 +2,9 @@
 
 use buttonwood_protocol::{Address, ChainId, TokenList, TokenListing};
 
-use crate::{AmountUnit, ColumnNames, DecimalSeparator, EntryOptions, EntryParser, Sheet};
+use crate::{
+    AmountUnit, ColumnNames, DecimalSeparator, EntryOptions, EntryParser, RESULT_COLUMNS, Sheet,
+};
 
 const NAMES: ColumnNames = ColumnNames {
     chain: &["destination"],
@@ -11,6 +13,8 @@ const NAMES: ColumnNames = ColumnNames {
     amount: &["amount"],
 };
 const SENDER: Address = Address([2; 20]);
+const IGNORED_COLUMNS: [&str; 10] =
+    ["gross", "date", "fee", "day", "month", "year", "name", "x", "y", "#"];
 
 /// Returns "CHAIN TOKEN BASE_UNITS" for the first row, or its first error. `@` stands for an address.
 /// The defaults are chain 1 and `GOLD`.
@@ -18,15 +22,6 @@ fn read_first_row(
     text: &str,
     decimal_separator: Option<DecimalSeparator>,
 ) -> Result<String, String> {
-    read_rows(text, decimal_separator, ChainId(0)).swap_remove(0)
-}
-
-/// Returns the result of [`read_first_row`] for each row of a payout from `source`.
-fn read_rows(
-    text: &str,
-    decimal_separator: Option<DecimalSeparator>,
-    source: ChainId,
-) -> Vec<Result<String, String>> {
     let mut tokens = TokenList::default();
     for (token, symbol) in [("0:0", "GOLD"), ("0:75", "TIN"), ("2:10", "ZINC"), ("26:10", "IRON")] {
         let listing =
@@ -34,23 +29,16 @@ fn read_rows(
         tokens.add_listing(&listing).unwrap();
     }
     let (default_chain, default_token) = (Some(ChainId(1)), "0:0".parse().ok());
+    let (sender, ignored_columns) = (Some(SENDER), &IGNORED_COLUMNS.map(String::from));
     let options =
-        EntryOptions { default_chain, default_token, decimal_separator, sender: Some(SENDER) };
+        EntryOptions { default_chain, default_token, decimal_separator, sender, ignored_columns };
     let text = text.replace('@', &Address([1; 20]).to_string());
-    let results = Sheet::parse(text.as_bytes(), NAMES).and_then(|sheet| {
-        let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?
-            .with_source(source, [0, 1, 2].map(ChainId));
-        let results = sheet.iterate_rows().map(|row| {
-            let entry = parser.parse_row(&row).map_err(|errors| errors[0].message.clone())?;
-            Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
-        });
-        Ok(results.collect())
-    });
-    results.unwrap_or_else(|error| vec![Err(error)])
-}
-
-fn is_file_accepted(text: &str, source: u32) -> bool {
-    read_rows(text, None, ChainId(source)).iter().all(Result::is_ok)
+    let sheet = Sheet::parse(text.as_bytes(), NAMES)?;
+    let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?;
+    let parser = parser.with_source(ChainId(0)).map_err(|error| format!("{error:?}"))?;
+    let row = sheet.iterate_rows().next().unwrap();
+    let entry = parser.parse_row(&row).map_err(|errors| errors[0].message.clone())?;
+    Ok(format!("{} {} {}", entry.chain, entry.token, entry.amount))
 }
 
 #[track_caller]
@@ -99,7 +87,6 @@ fn a_file_that_could_lose_a_row_or_a_column_is_refused() {
 fn a_number_that_a_comma_may_have_split_is_refused() {
     let texts = [
         "to,amount\n@,1,250",
-        "to,amount,\n@,1,2505",
         "to,amount,note\n@,1,250.50",
         "to,amount,note\n@,1,250.123456",
         "to,amount,note\n@,1,250 GOLD",
@@ -113,6 +100,7 @@ fn a_number_that_a_comma_may_have_split_is_refused() {
         "to,gross,amount,note\n@,1,250.50,80.00\n@,90,70.00",
     ];
     check_refusals(&texts, "ambiguous");
+    check_refusals(&["to,amount,\n@,1,2505"], r#"Unknown([""])"#);
     let point = Some(DecimalSeparator::Point);
     assert!(read_first_row("to,amount,note\n@,1,250", point).is_err());
     assert_eq!(read_first_row("to,amount,note\n@,12,50", point).unwrap(), "1 0:0 120000");
@@ -174,23 +162,6 @@ fn a_chain_may_have_a_zero_fraction() {
 }
 
 #[test]
-fn a_default_never_overrides_a_column_with_another_name() {
-    let texts = [
-        "to,amount,Currency\n@,1,EUR",
-        "to,amount,tokn\n@,1,TIN",
-        "to,Chain ID,note,amount\n@,2,a,1",
-        "to,dest,note,amount\n@,two,a,1",
-    ];
-    check_refusals(&texts, "is not the default");
-    check_readings(&[
-        ("to,amount,Currency\n@,1,gold", "1 0:0 10000"),
-        ("Chain ID,to,amount\n1,@,1", "1 0:0 10000"),
-        ("source chain,to,amount\n0,@,1", "1 0:0 10000"),
-        ("to,token,amount,Currency\n@,TIN,1,EUR", "1 0:75 10000"),
-    ]);
-}
-
-#[test]
 fn an_unclosed_quote_never_shifts_cells_or_joins_rows() {
     let texts = [
         "amount,note,to\n9000,\"rent,@\n20,\"cleaning\",@",
@@ -219,232 +190,81 @@ fn a_declared_decimal_comma_makes_any_unquoted_fraction_ambiguous() {
 }
 
 #[test]
-fn a_customer_number_that_is_no_registered_chain_is_ignored() {
-    for name in ["Sender ID", "payer_id", "Payer number", "Source code", "Ledger account"] {
-        check_readings(&[(&format!("{name};destination;to;amount\n48213;1;@;1"), "1 0:0 10000")]);
-    }
-}
-
-#[test]
-fn an_unknown_chain_column_is_compared_with_the_source() {
-    for name in ["Debit chain", "Withdrawal chain", "Source ledger", "Ledger", "Home network"] {
-        let format_file = |cell: &str| format!("{name};destination;to;amount\n{cell};1;@;1");
-        for cell in ["1", "2", "Ledger 2"] {
+fn a_row_of_another_source_or_sender_is_refused() {
+    for name in ["source", "Source chain", "source_chain"] {
+        let format_file = |cell: &str| format!("{name};to;amount\n{cell};@;1");
+        for cell in ["2", "2.0", "chain 2", "0 (main)", "0-2001", "Retail", "@"] {
             check_refusals(&[&format_file(cell)], "is not the paying chain 0");
         }
-        check_refusals(&[&format!("{name};to;amount\n1;@;1")], "is not the paying chain 0");
-        check_readings(&[(&format_file("0"), "1 0:0 10000")]);
-    }
-    check_readings(&[
-        ("network;to;amount\n1;@;1", "1 0:0 10000"),
-        (
-            "Recipient network;To chain;Network fee;destination;to;amount\n1;1;2;1;@;1",
-            "1 0:0 10000",
-        ),
-        ("Blockchain address;Source ledger;destination;to;amount\n@;Payroll;1;@;1", "1 0:0 10000"),
-    ]);
-}
-
-#[test]
-fn a_row_of_another_source_or_sender_is_refused() {
-    let texts = [
-        "source,to,amount\n2,@,1",
-        "Source,to,amount\nchain 2,@,1",
-        "From Chain ID,to,amount\n2.0,@,1",
-        "from,to,amount\n2,@,1",
-        "from,to,amount\nChain-2,@,1",
-        "Chain (source),to,amount\n2,@,1",
-        "chain_from,to,amount\n2,@,1",
-        "source_id,to,amount\n2,@,1",
-        "Source chain no.,to,amount\n2,@,1",
-        "Sending chain (numeric),to,amount\n2,@,1",
-        "chain;destination;to;amount\n2;1;@;1",
-    ];
-    check_refusals(&texts, "is not the paying chain 0");
-    check_refusals(
-        &[
-            "from,to,amount\n@,@,1",
-            "Sender wallet ID,to,amount\n@,@,1",
-            "Sender Address,to,amount\n@,@,1",
-        ],
-        "paying wallet",
-    );
-    check_readings(&[
-        ("source,to,amount\n0,@,1", "1 0:0 10000"),
-        (
-            "destination;original chain fee;sender ref;source;to;amount\n1;5;7;chain 0;@;1",
-            "1 0:0 10000",
-        ),
-        ("source,to,amount\n,@,1", "1 0:0 10000"),
-        (&format!("source,to,amount\n{SENDER},@,1"), "1 0:0 10000"),
-        ("from;sender;resource;to;amount\n2027-01-01;Ann;7;@;1", "1 0:0 10000"),
-    ]);
-}
-
-#[test]
-fn a_contradicting_cell_is_refused_under_any_header() {
-    let other_wallet = Address([3; 20]).to_string();
-    let labelled_wallet = format!("Treasury ({other_wallet})");
-    for name in ["Debit account", "Paid by", "Recipient ledger", "Customer shard", "Сеть", "x", ""]
-    {
-        for cell in [&other_wallet, &labelled_wallet, "2", "2.0", "Chain 2", "tin", "0:75"] {
-            let explicit = format!("{name};destination;to;token;amount\n{cell};1;@;GOLD;1");
-            check_refusals(&[&explicit, &format!("{name};to;amount\n{cell};@;1")], "in the column");
+        for cell in ["0", "0.0", "'0", ""] {
+            check_readings(&[(&format_file(cell), "1 0:0 10000")]);
         }
     }
-    check_refusals(&["Ziel;to;amount\n2;@;1\n-;@;1\n-;@;1\n99;@;1"], "in the column");
-    check_refusals(&["Moneda;to;amount\nEUR;@;1", "x;to;amount\n0:7;@;1"], "the row's token");
-}
-
-#[test]
-fn a_cell_under_an_unknown_header_must_agree_with_each_reading() {
-    check_refusals(&["Kette;to;amount\n0;@;1"], "is not the destination 1");
-    check_refusals(&["Kette;to;amount\n1;@;1"], "is not the paying chain 0");
-    check_refusals(&["Konto;to;amount\n@;@;1"], "is not the paying wallet");
-    let text = format!("Kette;Konto;Moneda;destination;to;amount\n0;{SENDER};GOLD;1;@;1");
-    check_readings(&[(&text, "1 0:0 10000")]);
-}
-
-#[test]
-fn a_destination_column_is_compared_with_the_destination() {
-    for name in ["dst_chain_id", "Deposit network", "Customer chain", "To wallet chain", "toLedger"]
-    {
-        check_readings(&[(&format!("{name};to;amount\n1;@;1"), "1 0:0 10000")]);
-        let text = format!("{name};destination;to;amount\n0;1;@;1");
-        check_refusals(&[&text], "is not the destination 1");
+    for name in ["sender", "Sender Address"] {
+        let format_file = |cell: &str| format!("{name};to;amount\n{cell};@;1");
+        for cell in ["@", "0", "Treasury", &format!("{SENDER} (chain 1)")] {
+            check_refusals(&[&format_file(cell)], "is not the paying wallet");
+        }
+        check_readings(&[(&format_file(&SENDER.to_string()), "1 0:0 10000")]);
     }
+    check_refusals(&["source;Source;to;amount\n0;2;@;1"], "is not the paying chain 0");
 }
 
 #[test]
-fn ordinary_extra_columns_are_ignored() {
-    let other_wallet = Address([3; 20]);
-    for text in [
-        "#;row;Invoice no.;employeeId;Hours;Name;to;token;amount\n2;2;2;2;2;Tin;@;GOLD;1",
-        "Rechnung;to;amount\n2;@;1\n3;@;1\n4;@;1",
-        "Rechnung;Datum;to;amount\nINV-2;2.1.2027;@;1",
-        ";to;amount\n0;@;1\n1;@;1",
-        &format!("Memo;Note: floor;to;amount\nrefund for {other_wallet};2;@;1"),
-    ] {
-        check_readings(&[(text, "1 0:0 10000")]);
-    }
-}
-
-#[test]
-fn a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label() {
+fn an_unknown_column_is_refused_whatever_its_name_and_cells() {
     let names = [
-        "From",
         "Paid from",
-        "Charge to",
-        "To charge",
-        "Bill to chain",
-        "Credit line",
-        "Deposit network",
-        "Receiving office",
-        "Network",
-        "Belastung",
+        "Paid by",
+        "Debit account",
+        "Department",
+        "Paid in",
+        "Currency",
+        "tokn",
+        "Chain ID",
+        "Recipient ledger",
+        "Notes payable",
+        "status",
+        "Сеть",
+        "€",
         "",
     ];
-    let labels = [
-        "N",
-        "N.00",
-        "N (retail)",
-        "retail (N)",
-        "EU-N",
-        "cN",
-        "0xN",
-        "B2B N",
-        "N / 2027",
-        "'N",
-        "N-4711",
-        "4711/N",
-        "N:4711",
-        "N-10-4711",
-        "N:$",
-        "$ (chain N)",
-    ];
-    for (name, label) in names.iter().flat_map(|name| labels.map(|label| (name, label))) {
-        for chains in [[0, 1], [2, 1]] {
-            let cells = chains.map(|chain| label.replace('N', &chain.to_string()));
-            let cells = cells.map(|cell| cell.replace('$', &SENDER.to_string()));
-            // A local payment's destination equals its source.
-            let rows = [0, 1].map(|index| format!("{};{};@;1", chains[index], cells[index]));
-            let text = format!("destination;{name};to;amount\n{}", rows.join("\n"));
-            assert_eq!(chains.map(|source| is_file_accepted(&text, source)), [false; 2], "{text}");
+    let cells =
+        ["Retail", "1-2001", "2 (retail)", "2", "0", "WXYZ", "EUR", "TIN", "GOLD", "@", "-"];
+    for (name, cell) in names.iter().flat_map(|name| cells.map(|cell| (name, cell))) {
+        // Only the last row has a value.
+        let texts = [
+            format!("{name};to;amount\n;@;1\n{cell};@;2"),
+            format!("destination;to;token;amount;{name}\n1;@;GOLD;1\n1;@;GOLD;2;{cell}"),
+        ];
+        check_refusals(&[&texts[0], &texts[1]], &format!("Unknown([{name:?}])"));
+    }
+    check_refusals(&["a;to;Fee;b;amount;c\n1;@;1;;1;1"], r#"Unknown(["a", "c"])"#);
+}
+
+#[test]
+fn memo_ignored_and_empty_columns_are_accepted() {
+    for name in
+        ["Note", "notes", "MEMO", "Comments", "Description", "Remark", "invoice", " Fee ", "#"]
+    {
+        for cell in ["2", "TIN", "@", "Treasury"] {
+            check_readings(&[(&format!("{name};to;amount\n{cell};@;1"), "1 0:0 10000")]);
         }
     }
+    check_readings(&[("Paid from;to;amount;;\n ;@;1;;\n;@;2", "1 0:0 10000")]);
 }
 
 #[test]
-fn a_file_for_one_other_paying_chain_is_refused() {
+fn only_the_complete_columns_of_a_results_file_are_accepted() {
+    let (names, cells) = (RESULT_COLUMNS.join(";"), "sent;this run;ab;1;2;none");
+    for text in [
+        format!("row;to;amount;{names}\n2;@;1;{cells}"),
+        format!("row;row;to;amount;{names};{names}\n2;2;@;1;{cells};{cells}"),
+    ] {
+        check_readings(&[(&text, "1 0:0 10000")]);
+    }
     let texts = [
-        "From;destination;to;amount\n1 (retail);1;@;1",
-        "Paid from;destination;to;amount\nretail (1);1;@;1",
-        "Charge to;destination;to;amount\n1;1;@;1",
-        &format!("Source chain;destination;to;amount\n{SENDER} (chain 1);1;@;1"),
+        format!("row;to;amount;Paid by;{names}\n2;@;1;Retail;{cells}"),
+        "to;amount;status;Paid by\n@;1;;Retail".to_owned(),
     ];
-    assert!(is_file_accepted(texts[3], 1));
-    check_refusals(&texts, "is not the paying chain 0");
-}
-
-#[test]
-fn a_column_that_has_the_default_token_holds_no_other_text() {
-    assert!(!is_file_accepted("Moneda;to;amount\nGOLD;@;1\nPesos;@;1", 0));
-    assert!(is_file_accepted("Moneda;to;amount\nGOLD;@;1\n;@;1\n0:0;@;1", 0));
-}
-
-#[test]
-fn flags_codes_times_and_amounts_in_other_columns_are_accepted() {
-    let columns = [
-        ("Approved", ["TRUE", "YES"]),
-        ("Title", ["CEO", "LEE"]),
-        ("Start", ["9:30", "17:45"]),
-        ("Deductions", ["0.00", "12.50"]),
-        ("Pay date", ["1 Jan 2027", "2 Jan 2027"]),
-        ("Eintritt", ["01/02/2027", "2027-01-01"]),
-        ("Monat", ["01/2027", "2027-02"]),
-        ("Beginn", ["1-2-27", "1:30"]),
-        ("Recipient network", ["1", "1"]),
-    ];
-    for (name, [first, second]) in columns {
-        let text = format!("{name};to;amount\n{first};@;1\n{second};@;1");
-        assert!(is_file_accepted(&text, 0) && is_file_accepted(&text, 1), "{text}");
-    }
-    assert!(is_file_accepted("Overtime;token;to;amount\n0:00;TIN;@;1", 0));
-    assert!(is_file_accepted("To chain;destination;to;amount\n0;0;@;1\n1;1;@;1", 0));
-}
-
-#[test]
-fn an_unlisted_currency_contradicts_the_default_token() {
-    let build_file = |(name, code)| format!("{name};to;amount\n{code};@;1");
-    let cases = [
-        ("Cur", "AED"),
-        ("Währung", "AED"),
-        ("Waluta", "THB"),
-        ("", "XAU"),
-        ("Paid in", "DAI"),
-        ("Cur", "WXYZ"),
-        ("WÄHRUNG", "XYZ"),
-        ("Payout cur.", "XYZ"),
-    ];
-    for text in cases.map(build_file) {
-        check_refusals(&[&text], "is not the row's token 0:0");
-    }
-    assert!(is_file_accepted(&build_file(("Cur", "GOLD")), 0));
-}
-
-/// Expected failure. Delete `should_panic` with the fix.
-#[test]
-#[should_panic(expected = "chains 0 and 2 both pay every row")]
-fn known_issue_l26_payers_that_are_named_only_in_words_are_refused() {
-    let text = "Paid from;to;amount\nRetail;@;1\nTreasury;@;2";
-    let is_paid_twice = is_file_accepted(text, 0) && is_file_accepted(text, 2);
-    assert!(!is_paid_twice, "chains 0 and 2 both pay every row");
-}
-
-/// Expected failure. Delete `should_panic` with the fix.
-#[test]
-#[should_panic(expected = "the row is paid in the default token")]
-fn known_issue_l32_an_unknown_currency_under_an_unknown_header_is_refused() {
-    let is_accepted = is_file_accepted("Paid in;to;amount\nWXYZ;@;1", 0);
-    assert!(!is_accepted, "the row is paid in the default token");
+    check_refusals(&[&texts[0], &texts[1]], r#"Unknown(["Paid by"])"#);
 }

@@ -24,7 +24,7 @@ pub(crate) fn find_token(text: &str, tokens: &TokenList) -> Result<TokenId, ApiE
     })
 }
 
-pub(crate) fn find_symbol(text: &str, tokens: &TokenList) -> Option<TokenId> {
+fn find_symbol(text: &str, tokens: &TokenList) -> Option<TokenId> {
     tokens.find_listing(&text.trim().to_ascii_uppercase()).map(|listing| listing.token)
 }
 
@@ -34,7 +34,7 @@ pub fn format_token(token: TokenId, registry: &Registry) -> String {
 }
 
 /// Reads `H:MM`, `H:MM:00` and their 12-hour forms as the token `H:MM`.
-pub(crate) fn read_time(text: &str) -> Option<TokenId> {
+fn read_time(text: &str) -> Option<TokenId> {
     let text = text.to_ascii_uppercase();
     let clock = text.strip_suffix("AM").or(text.strip_suffix("PM"));
     let ([hours, minutes] | [hours, minutes, "00"]) =

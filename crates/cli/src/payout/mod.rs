@@ -55,6 +55,10 @@ pub struct PayoutArguments {
     /// Decides what amounts such as 1,000 and 1.000 mean [default: refuse them]
     #[arg(long, conflicts_with_all = ["to", "output"])]
     decimal_separator: Option<SeparatorName>,
+    /// A column that affects no payment, and is only copied to the results. Repeat it for each. A
+    /// file with any other unknown column is refused
+    #[arg(long = "ignore-column", conflicts_with_all = ["to", "output"], value_name = "NAME")]
+    ignored_columns: Vec<String>,
     /// Where each row's result is written [default for a.csv: a.NAME.results.csv]
     #[arg(long, conflicts_with_all = ["to", "output"], value_name = "FILE")]
     results_file: Option<PathBuf>,
@@ -100,7 +104,8 @@ fn build_payout(
     arguments: &TransferArguments,
     signer: &Signer,
 ) -> Result<Payout, Failure> {
-    let PayoutArguments { name, repeat_of, decimal_separator, .. } = &arguments.payout;
+    let PayoutArguments { name, repeat_of, decimal_separator, ignored_columns, .. } =
+        &arguments.payout;
     let registry = &signer.client.get_registry();
     let entry_options = EntryOptions {
         default_chain: arguments.destination,
@@ -114,6 +119,7 @@ fn build_payout(
             SeparatorName::Comma => DecimalSeparator::Comma,
         }),
         sender: Some(signer.wallet.get_address()),
+        ignored_columns,
     };
     let payout_options = PayoutOptions { name: name.clone(), repeat_of: repeat_of.clone() };
     file.parse_rows(signer.chain, registry, entry_options)

@@ -4,12 +4,10 @@ use std::io::Write;
 use std::path::Path;
 
 use buttonwood_client::payout::{PaymentOutcome, PaymentStatus, PayoutFile};
+use buttonwood_input::RESULT_COLUMNS;
 
 use crate::failure::{Failure, IoContext};
 use crate::output::{OutputFile, escape_cell};
-
-const RESULT_COLUMNS: [&str; 6] =
-    ["status", "paid_by", "transfer_id", "position", "credit_height", "error"];
 
 fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or_else(String::new, |value| value.to_string())

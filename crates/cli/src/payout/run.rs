@@ -166,6 +166,13 @@ pub fn explain_error(path: &Path, error: PayoutError) -> Failure {
                 format!("{cause}, unless --destination or --token gives its value"),
             );
         }
+        PayoutError::UnknownColumns(names) => {
+            let advice = "Rename a column that does to \"source\", \"sender\", \"destination\" or \
+                          \"token\", and use one file for each payer. For each that does not, pass \
+                          --ignore-column NAME";
+            return refuse_file(path, format!("{error}. {advice}"))
+                .with_partial_report(json!({ "unknown_columns": names }));
+        }
         PayoutError::InvalidRows { errors, .. } => {
             let views =
                 errors.iter().map(|error| describe_row_error(error.row_number, &error.cause));

@@ -110,6 +110,30 @@ async fn an_invalid_payout_reports_every_error_and_pays_nothing() {
 }
 
 #[tokio::test]
+async fn a_file_with_an_unknown_column_is_paid_only_if_that_column_is_ignored() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let text = format!("Paid from,Paid in,Source,recipient,amount\nRetail,WXYZ,web,{bob},1");
+    write_file(&network, "a.csv", text);
+    let run_payout = |options: &str| {
+        network.run(&format!("{PAYOUT} a.csv --token USD --destination 1 --name a{options}"))
+    };
+    let report = run_payout("").expect_error(2, "INVALID_FILE", "--ignore-column");
+    assert_eq!(report["unknown_columns"], json!(["Paid from", "Paid in"]));
+    run_payout(" --ignore-column paid_from").expect_error(2, "INVALID_FILE", "Paid in");
+    let options = " --ignore-column paid_from --ignore-column PaidIn";
+    run_payout(options).expect_error(2, "INVALID_FILE", "1 errors");
+    let options = format!("{options} --ignore-column source");
+    let outcome = run_payout(&format!("{options} --ignore-column amount"));
+    outcome.expect_error(2, "INVALID_FILE", "cannot be ignored");
+    network.check_balances(0, 0).await;
+
+    assert_eq!(get_counts(&run_payout(&options).expect_json()), [1, 0, 0]);
+    assert_eq!(read_column(&network, "a.a.results.csv", "Paid from"), ["Retail"]);
+    network.check_balances(100, 100).await;
+}
+
+#[tokio::test]
 async fn a_payout_is_paid_once_however_its_file_is_saved() {
     let network = start_usd_network().await;
     let bob = network.bob.get_address();

@@ -21,6 +21,9 @@ pub enum PayoutError {
     /// The file lacks a column that has no default.
     #[error("{0}")]
     MissingColumn(String),
+    /// Rename each to a known column, or list it in `EntryOptions::ignored_columns`.
+    #[error("the columns {0:?} are unknown, and could name another payer, destination or token")]
+    UnknownColumns(Vec<String>),
     #[error("its {row_count} rows have {} errors", errors.len())]
     InvalidRows { row_count: usize, errors: Vec<RowError> },
     #[error(

@@ -1,6 +1,8 @@
 //! [`PayoutFile`]: a CSV file with the columns `destination`, `recipient`, `token` and `amount`.
 
-use buttonwood_input::{AmountUnit, ColumnNames, Entry, EntryOptions, EntryParser, Row, Sheet};
+use buttonwood_input::{
+    AmountUnit, ColumnError, ColumnNames, Entry, EntryOptions, EntryParser, Row, Sheet,
+};
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, Registry};
 
@@ -66,9 +68,13 @@ impl<'a> PayoutFile<'a> {
     ) -> Result<Vec<PayoutRow<'_>>, PayoutError> {
         let parser =
             EntryParser::new(&self.sheet, registry.get_token_list(), AmountUnit::Tokens, options);
-        let parser = parser
-            .map_err(PayoutError::MissingColumn)?
-            .with_source(source, (0..registry.get_chain_count()).map(ChainId));
+        let parser = parser.map_err(PayoutError::MissingColumn)?.with_source(source);
+        let parser = parser.map_err(|error| match error {
+            ColumnError::Unknown(names) => PayoutError::UnknownColumns(names),
+            ColumnError::NotIgnorable(name) => PayoutError::InvalidInput(format!(
+                "the column {name:?} is part of each payment, so it cannot be ignored"
+            )),
+        })?;
         let (mut rows, mut errors) = (Vec::with_capacity(self.rows.len()), Vec::new());
         for row in &self.rows {
             let to_payment =
