@@ -49,4 +49,8 @@ So is a payout of this release that was killed before its first marker.
 **Tests.** `without_a_marker_a_row_is_unknown_for_a_lifetime_after_the_last_operation`, which failed without the fix, and `a_row_is_unknown_until_the_period_of_its_marker_has_ended`.
 `a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute` expected `unpaid` for guards without a marker, which was this bug.
 
+**Why no look-up can fix that.** Take two histories that end with the same chain. In one, 0.2.0 has just signed the next row, and that signing is delayed. In the other, nothing has run. Release 0.2.0 repeats its guards first, but a repeat executes nothing,
+so every read has the same answer in both, and `unpaid` is wrong in the first. That holds for any payout, because 0.2.0 can also resume one that this release started. Cancelling the signing would take its id, which that row needs.
+What remains is never to report `unpaid`, or to make every dry run wait 5 minutes, which is the documented workaround. The gap ends with the last client of 0.2.0.
+
 **Expected failure.** `known_issue_a4_a_row_that_a_resumed_run_signed_without_a_marker_is_not_unpaid`.

@@ -38,6 +38,20 @@ A run also sends no new signing once its marker's receipt has shown that change.
 **Tests.** `a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run`, `a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good`,
 `a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again` and `a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payouts`. All failed without the fix.
 
-**Expected failures.** The four `known_issue_l30_*` tests show the gaps that are not covered.
+## The third fix
 
-**Also open.** In a tester's `cli/funded_payout_stuck_after_recovery.py`, the wallet holds exactly the unpaid rows after a recovery has voided the guards. Their amounts reach the file's total, so each run exits 4 until a top-up.
+| Result | Fix | Test |
+|---|---|---|
+| A dry run called a pending row `unpaid` | For 6 minutes after a change of the aggregator's key, or if the certificates that show its age cannot be read in 5 s, a row without a receipt is `unknown` | `a_row_that_is_pending_at_a_recovery_is_not_unpaid`, the former expected failure |
+| A wallet that held exactly the unpaid rows could not restore its guards, whose amounts reach the file's total (a tester's `cli/funded_payout_stuck_after_recovery.py`) | The recovery markers replace them. That run reads the guards after its markers have executed, and a new payout reads the markers after its guards, so one sees the other. | `a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guards` and `a_new_payout_stops_if_recovery_markers_execute_after_its_look_up` |
+
+**Cost.** The registry does not tell a recovery from a rotation, so `unpaid` is also withheld for 6 minutes after a rotation, and while the source has been paused since one. Once the key has changed, each look-up reads a logarithmic number of certificates.
+A new payout makes one more call. Release 0.2.0 ignores the markers.
+
+## What stays open
+
+**Another name, after a kill or with an empty wallet.** The recovery has voided the guards, and the pending row is the payout's only operation on the chain. Its id is a hash of the name, which the other run does not know, so it looks like any other withdrawal of that wallet.
+Its run cannot add a marker: it is dead, or has no base unit to send. A marker cannot be part of the row's operation, since a withdrawal has no output to its own chain. Ids without the name would pay every unfinished payout of 0.1.0 and 0.2.0 again.
+Refusing each payout that has a row equal to a payment since the last recovery would refuse ordinary repeats for ever.
+
+The `known_issue_l30_*` tests are the expected failures.

@@ -10,8 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use buttonwood_client::payout::{
-    DecimalSeparator, EntryOptions, MAX_FILE_BYTES, PaymentStatus, Payout, PayoutFile, PayoutName,
-    PayoutOptions,
+    DecimalSeparator, EntryOptions, MAX_FILE_BYTES, Payout, PayoutFile, PayoutName, PayoutOptions,
 };
 use buttonwood_input::parse_token;
 use clap::{Args, ValueEnum};
@@ -87,15 +86,17 @@ pub async fn run_payout(
     let find_finished_payout = async {
         tokio::time::sleep(UNCONFIRMED_LOOKUP_DELAY).await;
         let payout = build_payout(path, file, arguments, signer).ok()?;
-        payout.look_up().await.ok()?;
-        (payout.count_rows(PaymentStatus::Settled) == file.get_rows().len()).then_some(payout)
+        payout.look_up_settled().await.ok()?;
+        Some(payout)
     };
-    let payout = tokio::select! {
-        result = signer.confirm_chain() => result.and_then(|()| build_payout(path, file, arguments, signer))?,
-        Some(payout) = Box::pin(find_finished_payout) => payout,
+    let (payout, is_settled) = tokio::select! {
+        result = signer.confirm_chain() => (result.and_then(|()| build_payout(path, file, arguments, signer))?, false),
+        Some(payout) = Box::pin(find_finished_payout) => (payout, true),
     };
     let lock = ResultsLock::open(&results_path, options.get_timeout())?;
-    PayoutCommand { arguments, signer, path, file, payout, results_path, lock }.run_steps().await
+    PayoutCommand { arguments, signer, path, file, payout, is_settled, results_path, lock }
+        .run_steps()
+        .await
 }
 
 fn build_payout(

@@ -26,6 +26,8 @@ pub struct PayoutCommand<'a> {
     pub path: &'a Path,
     pub file: &'a PayoutFile<'a>,
     pub payout: Payout,
+    /// Every row has settled, and the registry is not confirmed.
+    pub is_settled: bool,
     pub results_path: PathBuf,
     pub lock: ResultsLock,
 }
@@ -33,8 +35,13 @@ pub struct PayoutCommand<'a> {
 impl PayoutCommand<'_> {
     pub async fn run_steps(&self) -> Result<Value, Failure> {
         let (mut signals, options) = (StopSignals::install()?, &self.arguments.payout);
-        let run =
-            &signals.run_until_signal(self.run_step("looking up", self.payout.look_up())).await?;
+        let look_up = async {
+            match self.is_settled {
+                true => self.payout.look_up_settled().await,
+                false => self.payout.look_up().await,
+            }
+        };
+        let run = &signals.run_until_signal(self.run_step("looking up", look_up)).await?;
         if let Some(time_ms) = run.start_time_ms {
             print_notice(&format!(
                 "payout \"{}\" started at {}",

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::process::Stdio;
+use std::time::Duration;
 
-use buttonwood_client::payout::{PaymentStatus, Payout, PayoutOptions, PayoutRow};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, GroupId, Quota};
+use buttonwood_client::RetryPolicy;
+use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
+use buttonwood_protocol::{Address, Amount, ChainId, ClaimMode, GroupId, Output, Quota};
 
 use crate::guards::kill_group;
-use crate::harness::{Network, TOKEN, build_command, wait_until};
+use crate::harness::{Network, TIMEOUT, TOKEN, build_command, wait_until};
 use crate::payouts::{HEADER, PAYOUT, copy_guards_to_bob, list_guards, read_column, write_file};
 use crate::wallet_errors::start_three_chains;
 
@@ -195,4 +197,56 @@ async fn a_payout_reports_its_rows_after_its_source_is_closed() {
     let outcome = network.run(&format!("{payout}-2 --repeat-of june --dry-run"));
     assert_eq!(outcome.exit_code, Some(4), "{outcome:?}");
     assert_eq!(read_column(&network, "a.june-2.results.csv", "status"), ["unpaid"]);
+}
+
+/// A row that executes after a recovery has voided the guards leaves this state.
+#[tokio::test]
+async fn a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guards() {
+    let network = Network::start().await;
+    let Network { client, bob, .. } = &network;
+    let (chain, recipient) = (ChainId(0), Address([7; 20]));
+    let fund_bob = |amount: u32| {
+        let command = format!("transfer --key alice.key --chain 0 --to {}", bob.get_address());
+        network.run(&format!("{command} --token {TOKEN} --amount {amount}base")).expect_json();
+    };
+    let build_payout = |name: &str, amounts: [u128; 2]| {
+        let rows = amounts.map(|amount| {
+            let output = network.build_output(amount, ClaimMode::Automatic);
+            PayoutRow::from(Output { destination: chain, recipient, ..output })
+        });
+        let options = PayoutOptions { name: name.parse().ok(), repeat_of: None };
+        Payout::new(client, bob, chain, &rows, options).unwrap()
+    };
+    fund_bob(1_000);
+    let payout = build_payout("june", [999, 1]);
+    let transfer_id = payout.list_outcomes()[0].transfer_id;
+    client.transfer(bob, chain, transfer_id, recipient, TOKEN, Amount(999)).await.unwrap();
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    assert_eq!(client.get_balance(chain, recipient, TOKEN).await, Ok(Amount(1_000)));
+
+    fund_bob(2_000);
+    let result = build_payout("july", [999, 1]).look_up().await.map(drop);
+    assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
+    let result = build_payout("june", [999, 2]).look_up().await.map(drop);
+    assert!(matches!(result, Err(PayoutError::NameConflict(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_settled_payout_is_reported_while_the_aggregator_is_down() {
+    let network = Network::start().await;
+    write_rows(&network, &[0, 1]);
+    let command = format!("{PAYOUT} a.csv --name june");
+    network.run(&command).expect_json();
+    kill_group(&network, GroupId::Aggregator);
+    let client = network.client.with_retry_policy(RetryPolicy::from_deadline(Duration::ZERO));
+    let read_balance = || client.get_balance(ChainId(0), network.alice.get_address(), TOKEN);
+    tokio::time::timeout(TIMEOUT, async {
+        while read_balance().await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await
+    .expect("a balance needs the aggregator");
+    let report = network.run(&command).expect_json();
+    assert!(report["settled_count"] == 2 && report["paid_earlier_count"] == 2, "{report}");
 }

@@ -143,6 +143,40 @@ impl Payout {
         Ok(())
     }
 
+    pub(super) async fn execute_recovery_markers(
+        &self,
+        held_token: TokenId,
+    ) -> Result<(), ApiError> {
+        for marker in self.plan.build_recovery_markers(self.options.repeat_of.as_ref(), held_token)
+        {
+            // After a conflict, another run has recorded it with another token.
+            self.submit_guards(vec![marker]).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the name and the position with the recovery markers alone. This reads the guards after
+    /// its markers have executed, and a new payout reads the markers after its guards have executed,
+    /// so at least one of the two sees the other.
+    pub(super) async fn replace_guards(
+        &self,
+        position_guards: &[Vec<Guard>],
+        held_token: TokenId,
+    ) -> Result<(), PayoutError> {
+        let plan = &self.plan;
+        self.execute_recovery_markers(held_token).await?;
+        if self.look_up_guards(plan.build_name_guards(&plan.name)).await? == GuardState::Conflicting
+        {
+            return Err(PayoutError::NameConflict(plan.name.clone()));
+        }
+        for guards in position_guards {
+            if self.look_up_guards(guards.clone()).await? == GuardState::Conflicting {
+                return Err(PayoutError::RepeatedRows);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns `false` if one of them conflicts.
     pub(super) async fn submit_guards(&self, guards: Vec<Guard>) -> Result<bool, ApiError> {
         let submissions = guards.into_iter().map(|(id, action)| self.submit_action(id, action));

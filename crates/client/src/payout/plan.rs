@@ -177,6 +177,12 @@ impl Plan {
         (TransferId(id), Action::Transfer { recipient: self.sender, token, amount: Amount(1) })
     }
 
+    /// Returns the self-transfer after which every run of this payout sends one row in each operation.
+    pub fn build_single_row_marker(&self, token: TokenId) -> Guard {
+        let id = hash_parts("single-row-marker-id", self.name.as_str(), &self.digest, 0);
+        (TransferId(id), Action::Transfer { recipient: self.sender, token, amount: Amount(1) })
+    }
+
     /// Returns the self-transfers that stand in for the name guards and the digest guards, if a
     /// recovery has voided those of a paid row. Unlike guards, they need only one base unit.
     pub fn build_recovery_markers(

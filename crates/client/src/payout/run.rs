@@ -35,6 +35,8 @@ pub struct PayoutRun<'a> {
     /// 1 if an unknown part may still execute. The run then uses every part's id in order, so it
     /// conflicts with that part wherever it starts.
     max_part_rows: usize,
+    /// Other runs may choose larger parts, unless the single-row marker stops them.
+    needs_single_row_marker: bool,
 }
 
 fn list_destinations(refusals: &Refusals) -> BTreeSet<ChainId> {
@@ -49,6 +51,32 @@ impl Payout {
         self.fetch_run().await.map_err(PayoutError::into_undecided)
     }
 
+    /// Like [`Self::look_up`], but fails with `UNAVAILABLE` unless every row has settled. It reads
+    /// only receipts, which need no aggregator.
+    pub async fn look_up_settled(&self) -> Result<PayoutRun<'_>, PayoutError> {
+        let (key_version, row_count) = (self.get_key_version(), self.plan.payments.len());
+        let start_time_ms = self.check_name().await.map_err(PayoutError::into_undecided)?;
+        if start_time_ms.is_some() {
+            self.look_up_batches(true).await.map_err(mark_undecided)?;
+            self.look_up_credits().await;
+        }
+        if start_time_ms.is_none() || self.count_rows(PaymentStatus::Settled) < row_count {
+            let message = "not every row of the payout is known to have settled";
+            return Err(ApiError::new(ErrorCode::Unavailable, message).into());
+        }
+        self.outcomes.lock().iter_mut().for_each(|outcome| outcome.is_from_earlier_run = true);
+        Ok(PayoutRun {
+            start_time_ms,
+            paid_row_count: row_count,
+            payout: self,
+            balances: Ok(BTreeMap::new()),
+            position_guards: Vec::new(),
+            key_version,
+            max_part_rows: 1,
+            needs_single_row_marker: false,
+        })
+    }
+
     async fn fetch_run(&self) -> Result<PayoutRun<'_>, PayoutError> {
         let key_version = self.get_key_version();
         // Read before the look-ups: an operation that is still in flight then cannot be both
@@ -61,8 +89,16 @@ impl Payout {
             false => Ok(self.fetch_balances(&self.client).await?),
         };
         // This precedes the look-up of the rows, which then sees a part that it rules out.
+        let key_recency = self.is_key_recent(key_version).await;
+        let may_have_void_markers = !matches!(key_recency, Ok(false));
+        let may_have_orphaned_parts = may_have_void_markers && self.may_have_split_batches();
+        let has_single_row_marker =
+            key_version != RegistryVersion(0) && self.find_single_row_marker().await?.is_some();
+        let new_marker_cause =
+            key_recency.err().filter(|_| may_have_orphaned_parts && !has_single_row_marker);
+        let needs_single_row_marker = has_single_row_marker || new_marker_cause.is_some();
         let max_part_rows =
-            if self.may_have_orphaned_parts(key_version).await? { 1 } else { MAX_BATCH_ROWS };
+            if may_have_orphaned_parts || has_single_row_marker { 1 } else { MAX_BATCH_ROWS };
         // So does this, because a payout's own recovery markers follow one of its rows.
         let marker_conflict = self.find_marker_conflict().await?;
         let guard_result = self.check_name().await;
@@ -85,7 +121,7 @@ impl Payout {
         }
         let mut may_execute = false;
         if let Some(start_time_ms) = start_time_ms {
-            let source_time_ms = self.fetch_source_header().await?.timestamp_ms;
+            let source_time_ms = self.fetch_source_header(&self.client).await?.timestamp_ms;
             may_execute = self.has_open_marker(source_time_ms).await?;
             self.look_up_batches(true).await?;
             if !may_execute && self.outcomes.count_matching(|outcome| !outcome.is_paid()) > 0 {
@@ -102,6 +138,14 @@ impl Payout {
         if let Some(error) = marker_conflict.filter(|_| paid_row_count == 0) {
             return Err(error);
         }
+        // The pending parts may be of release 0.2.0, which has no expiry marker to wait for.
+        if let Some(error) =
+            new_marker_cause.filter(|_| may_execute && paid_row_count < self.plan.payments.len())
+        {
+            return Err(error.into());
+        }
+        // A proof may have shown a recovery that the registry lacked.
+        may_execute |= may_have_void_markers || self.get_key_version() != key_version;
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
         let has_position = paid_row_count > 0 && guard_time_ms.is_some();
         let position_guards = match has_position {
@@ -119,6 +163,7 @@ impl Payout {
             position_guards,
             key_version,
             max_part_rows,
+            needs_single_row_marker,
         })
     }
 
@@ -130,9 +175,13 @@ impl Payout {
     /// Neither an error nor an absent credit has a proof that would update the client's registry. If
     /// no server answers, [`Self::get_key_version`] stays as it is.
     pub(super) async fn refresh_key_version(&self) {
+        Box::pin(self.build_short_deadline_client().fetch_latest_registry()).await.ok();
+    }
+
+    /// For calls without whose answer the payout can continue.
+    pub(super) fn build_short_deadline_client(&self) -> Client {
         let deadline = self.client.caller.policy.deadline.min(DESTINATION_TIMEOUT);
-        let client = self.client.with_retry_policy(RetryPolicy::from_deadline(deadline));
-        Box::pin(client.fetch_latest_registry()).await.ok();
+        self.client.with_retry_policy(RetryPolicy::from_deadline(deadline))
     }
 
     async fn fetch_balances(&self, client: &Client) -> Result<BTreeMap<TokenId, Amount>, ApiError> {
@@ -333,11 +382,8 @@ impl PayoutRun<'_> {
         if let Some((&token, _)) =
             held_token.filter(|_| self.paid_row_count > 0 && !self.position_guards.is_empty())
         {
-            // Before any check that can fail. After a conflict, another run has recorded them.
-            let markers = plan.build_recovery_markers(options.repeat_of.as_ref(), token);
-            for marker in markers {
-                self.payout.submit_guards(vec![marker]).await.map_err(mark_undecided)?;
-            }
+            // Before any check that can fail.
+            self.payout.execute_recovery_markers(token).await.map_err(mark_undecided)?;
         }
         if let (None, Some(start_time_ms)) = (&options.name, self.start_time_ms) {
             let now_ms = client.compute_valid_until_ms(Duration::ZERO).await?;
@@ -362,14 +408,42 @@ impl PayoutRun<'_> {
             return Ok(BTreeSet::new());
         };
         let deferred = self.check_start().await?;
-        match self.payout.execute_guards(&self.position_guards, token).await {
+        match Box::pin(self.execute_or_replace_guards(token)).await {
             Err(error) if self.start_time_ms.is_some() => Err(error.into_undecided()),
             Err(error @ PayoutError::Api(_)) => Err(error),
             result => {
                 // A concurrent run may pay any row, so the look-up no longer holds.
                 outcomes.set_unpaid_status(0..plan.payments.len(), PaymentStatus::Unknown);
-                result.map(|()| deferred)
+                result?;
+                Box::pin(self.check_concurrent_runs(token)).await.map_err(mark_undecided)?;
+                Ok(deferred)
             }
+        }
+    }
+
+    async fn execute_or_replace_guards(&self, held_token: TokenId) -> Result<(), PayoutError> {
+        match self.payout.execute_guards(&self.position_guards, held_token).await {
+            // A recovery has voided them, and the paid rows have spent the balance that they need.
+            Err(PayoutError::Api(error))
+                if error.code == ErrorCode::InsufficientBalance && self.paid_row_count > 0 =>
+            {
+                let result = self.payout.replace_guards(&self.position_guards, held_token).await;
+                result.map_err(|error| error.into_unfinished("some of its rows are paid"))
+            }
+            result => result,
+        }
+    }
+
+    /// Follows the guards, and fails if a run that they do not exclude could pay a row again.
+    async fn check_concurrent_runs(&self, held_token: TokenId) -> Result<(), ApiError> {
+        // The counterpart of `replace_guards`. Only a look-up can tell whose markers they are.
+        if self.paid_row_count == 0 && self.payout.find_marker_conflict().await?.is_some() {
+            let message = "a concurrent run has resumed a payout with this name or these rows";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        match self.needs_single_row_marker {
+            true => self.payout.execute_single_row_marker(held_token).await,
+            false => Ok(()),
         }
     }
 }

@@ -83,7 +83,13 @@ impl Payout {
             {
                 let max_row_count = exit_limit.min(max_part_rows).min(offsets.len());
                 match self
-                    .submit_part(batch, offsets.start, max_row_count, markers, key_version)
+                    .submit_part(
+                        batch,
+                        offsets.start,
+                        max_row_count,
+                        markers,
+                        (key_version, max_part_rows),
+                    )
                     .await
                 {
                     Ok(part) => {
@@ -120,13 +126,13 @@ impl Payout {
         offset: usize,
         max_row_count: usize,
         markers: &MarkerResults,
-        key_version: RegistryVersion,
+        (key_version, max_part_rows): (RegistryVersion, usize),
     ) -> Result<Batch, ApiError> {
         let part = batch.build_part(offset, max_row_count);
         let mut is_first_signing = true;
         let result = loop {
             let submission = async {
-                let signed = self.sign_part(&part, markers).await?;
+                let signed = self.sign_part(&part, max_part_rows, markers).await?;
                 // The marker's receipt may have shown a recovery, which can void the earlier parts.
                 if self.get_key_version() != key_version {
                     return Err(ApiError::new(

@@ -223,6 +223,8 @@ async fn a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good() {
 async fn a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again() {
     let (lost, recovered) = (MockServer::start().await, MockServer::start().await);
     recovered.lock_chains().network.rotate_aggregator_key();
+    // As on a real network, the new key signs a checkpoint. A client refuses the retired key's.
+    certify_after(&recovered, Duration::ZERO, Vec::new());
     let client = lost.connect().await.with_urls(&[&lost.address, &recovered.address]).unwrap();
     let payout = build_named_payout(&client, "june");
     let run = payout.look_up().await.unwrap();
@@ -280,8 +282,8 @@ async fn start_with_old_rotation() -> MockServer {
     server
 }
 
-/// Pays "june" while the source's certificates before its latest one are `UNAVAILABLE`.
-async fn pay_without_old_certificates(server: &MockServer) -> Result<(), PayoutError> {
+/// Returns "june" for a run to which the source's certificates before its latest are `UNAVAILABLE`.
+async fn build_payout_without_old_certificates(server: &MockServer) -> Payout {
     let client = server.connect().await;
     let latest_height = client.get_certificate(SOURCE, None).await.unwrap().header.height;
     server.rewrite_replies(move |chain, reply| match &reply {
@@ -294,27 +296,87 @@ async fn pay_without_old_certificates(server: &MockServer) -> Result<(), PayoutE
     });
     // A zero deadline allows one attempt for each call.
     let client = client.with_retry_policy(RetryPolicy::from_deadline(Duration::ZERO));
-    build_named_payout(&client, "june").look_up().await?.pay().await
+    build_named_payout(&client, "june")
 }
 
-/// A run that fell back to single rows would overlap the whole batch of a run whose read succeeded.
-#[tokio::test]
-async fn a_failed_certificate_read_causes_no_part_that_overlaps_another_run_after_a_recovery() {
-    let (healthy, degraded) = (start_with_old_rotation().await, start_with_old_rotation().await);
-    let payout = build_named_payout(&healthy.connect().await, "june");
-    payout.look_up().await.unwrap().pay().await.unwrap();
-    if let Err(error) = pay_without_old_certificates(&degraded).await {
-        assert!(matches!(&error, PayoutError::Api(error) if error.is_retriable()), "{error:?}");
-    }
+#[track_caller]
+fn check_retriable_error(result: Result<(), PayoutError>, cause: &str) {
+    assert!(
+        matches!(&result, Err(PayoutError::Api(error))
+            if error.is_retriable() && error.message.contains(cause)),
+        "{result:?}"
+    );
+}
 
-    // The recovery voids the first part of the degraded run. Both runs then retry a signing.
-    let recovered = start_with_old_rotation().await;
-    let client = recovered.connect().await;
-    client.submit(take_row_signings(&healthy).remove(0)).await.unwrap();
-    if let Some(pending_part) = take_row_signings(&degraded).into_iter().nth(1) {
-        client.submit(pending_part).await.ok();
-    }
-    assert_eq!(list_paid_amounts(&recovered), [1, 2, 3]);
+#[tokio::test]
+async fn a_new_payout_needs_no_old_certificate() {
+    let server = start_with_old_rotation().await;
+    let payout = build_payout_without_old_certificates(&server).await;
+    let run = payout.look_up().await.unwrap();
+    assert_eq!(payout.count_rows(PaymentStatus::Unknown), 3);
+    run.pay().await.unwrap();
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+    assert_eq!(take_row_signings(&server).len(), 3);
+}
+
+/// After a recovery, its second row and the pending batch would both execute.
+#[tokio::test]
+async fn a_run_without_old_certificates_sends_no_row_while_a_whole_batch_is_pending() {
+    let other = start_with_old_rotation().await;
+    let payout = build_named_payout(&other.connect().await, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    let mut guards_and_marker = take_submitted_operations(&other);
+    assert_eq!(guards_and_marker.pop().unwrap().operation.get_outputs().len(), 3);
+
+    let server = start_with_old_rotation().await;
+    let payout = build_payout_without_old_certificates(&server).await;
+    let run = payout.look_up().await.unwrap();
+    certify_after(&server, Duration::ZERO, guards_and_marker);
+    let later_payout = build_payout_without_old_certificates(&server).await;
+    check_retriable_error(later_payout.look_up().await.map(drop), "injected");
+    check_retriable_error(run.pay().await, "several rows");
+    server.lock_state().rewrite = None;
+    let payout = build_named_payout(&server.connect().await, "june");
+    check_retriable_error(payout.look_up().await.unwrap().pay().await, "several rows");
+    assert_eq!(take_row_signings(&server), []);
+
+    certify_after(&server, 7 * MINUTE, Vec::new());
+    let payout = build_named_payout(&server.connect().await, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+    assert_eq!(take_row_signings(&server).len(), 3);
+}
+
+#[tokio::test]
+async fn no_whole_batch_is_sent_after_a_run_without_old_certificates() {
+    let server = start_with_old_rotation().await;
+    let healthy = build_named_payout(&server.connect().await, "june");
+    let healthy_run = healthy.look_up().await.unwrap();
+    let degraded = build_payout_without_old_certificates(&server).await;
+    degraded.look_up().await.unwrap().pay().await.unwrap();
+    take_row_signings(&server);
+    check_retriable_error(healthy_run.pay().await, "one row in each operation");
+    assert_eq!(take_row_signings(&server), []);
+}
+
+#[tokio::test]
+async fn a_new_payout_stops_if_recovery_markers_execute_after_its_look_up() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let july = build_named_payout(&client, "july");
+    let run = july.look_up().await.unwrap();
+    find_second_part_id(&server).await;
+    server.rewrite_replies(|_, mut reply| {
+        if let Ok(ChainReply::GetBalances(balances)) = &mut reply {
+            balances.wallets[0][0].1 = Amount(1);
+        }
+        reply
+    });
+    let result = build_named_payout(&client, "june").look_up().await.unwrap().pay().await;
+    check_retriable_error(result, "the unpaid rows need");
+    server.lock_state().rewrite = None;
+    check_retriable_error(run.pay().await, "has resumed a payout");
+    assert_eq!(list_paid_amounts(&server), [1]);
 }
 
 // The `known_issue_*` tests are expected failures. Delete `should_panic` with the fix.
@@ -353,15 +415,19 @@ fn check_no_row_is_paid_twice(server: &MockServer) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a row that executed was reported as unpaid")]
-async fn known_issue_l30_a_row_that_is_pending_at_a_recovery_is_not_unpaid() {
+async fn a_row_that_is_pending_at_a_recovery_is_not_unpaid() {
     let (server, client, pending) = recover_with_pending_row().await;
     let payout = build_named_payout(&client, "june");
     payout.look_up().await.unwrap();
     let status = payout.list_outcomes()[1].status;
     client.submit(pending).await.unwrap();
     assert_eq!(list_paid_amounts(&server), [2]);
-    assert_ne!(status, PaymentStatus::Unpaid, "a row that executed was reported as unpaid");
+    assert_eq!(status, PaymentStatus::Unknown);
+
+    let server = start_with_old_rotation().await;
+    let payout = build_named_payout(&server.connect().await, "june");
+    payout.look_up().await.unwrap();
+    assert_eq!(payout.count_rows(PaymentStatus::Unpaid), 3);
 }
 
 #[tokio::test]
@@ -404,14 +470,6 @@ async fn known_issue_l30_pending_runs_that_saw_different_quotas_do_not_overlap()
     // A fix may refuse it.
     client.submit(pending_row).await.ok();
     check_no_row_is_paid_twice(&server);
-}
-
-#[tokio::test]
-#[should_panic(expected = "injected")]
-async fn known_issue_h97_a_new_payout_needs_no_old_certificate() {
-    let server = start_with_old_rotation().await;
-    pay_without_old_certificates(&server).await.unwrap();
-    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
 }
 
 /// Release 0.2.0 signs the next row of a resumed payout without a marker.
