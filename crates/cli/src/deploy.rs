@@ -181,6 +181,7 @@ async fn replace_host(
     let mut deployment = open_deployment(root).await?;
     let operator = Operator::new(&deployment)?;
     let is_repeat = operator.has_replaced_host(old_host, new_host, addresses).await;
+    let is_repeat = is_repeat.map_err(Failure::from_admin_error)?;
     let (is_old_host_running, floors) = if is_repeat {
         print_notice(&format!(
             "{old_host} has been replaced already, so its bundle is unchanged; for new keys, stop \
@@ -200,11 +201,9 @@ async fn replace_host(
         (probes.iter().any(Result::is_ok), floors.map_err(Failure::from_admin_error)?)
     };
     // After its rename, an interrupted command may still have to enroll the host.
-    if !is_repeat || old_host != new_host {
-        deployment = deployment
-            .replace_host_with_floors(old_host, new_host, addresses, &floors)
-            .map_err(Failure::from_admin_error)?;
-    }
+    deployment = deployment
+        .replace_host_with_floors(old_host, new_host, addresses, &floors)
+        .map_err(Failure::from_admin_error)?;
     let nodes = deployment.list_host_nodes(new_host)?;
     let stranded =
         Vec::from_iter(deployment.list_stranded_replicas(new_host).iter().map(NodeId::to_string));

@@ -129,8 +129,9 @@ impl Operator {
 
 impl RegistryAdmin {
     /// Fails if the hub has a record that this directory lacks. A rotation of the operator's key would
-    /// take it for a forgery, and shut its node out.
+    /// take it for a forgery, and shut its node out. Also fails while a replacement is withheld.
     pub async fn check_records_before_rotation(&self) -> Result<(), DeploymentError> {
+        self.check_replacements_run().await?;
         let mut sources = self.get_deployment().list_nodes();
         sources.retain(|source| source.get_chain().is_none());
         match Operator::new(self.get_deployment())?.compare_records(sources, |_| true).await {

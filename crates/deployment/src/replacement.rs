@@ -41,22 +41,31 @@ fn format_addresses(
 }
 
 impl Operator {
-    /// Returns whether `old_host` has been replaced with these arguments, so that new credentials would only
-    /// shut out its replacement. Under the same name, that is so only once the replacement runs.
+    /// Returns whether `old_host` has been renamed to `new_host` with these `addresses`. Fails if both
+    /// names are equal and a replacement runs at `addresses`: new credentials would shut it out after a
+    /// repeated command, and unchanged ones would be on two machines after a second move.
     pub async fn has_replaced_host(
         &self,
         old_host: &str,
         new_host: &str,
         addresses: &HostAddresses,
-    ) -> bool {
+    ) -> Result<bool, DeploymentError> {
         if old_host != new_host {
-            return self.deployment.has_renamed_host(old_host, new_host, addresses);
+            return Ok(self.deployment.has_renamed_host(old_host, new_host, addresses));
         }
         let path = self.deployment.get_bundle_directory(new_host).join(REPLACEMENT_FILE);
         let nodes = self.deployment.list_host_nodes(new_host).unwrap_or_default();
         let replies = join_all(nodes.into_iter().map(|node| self.fetch_held_keys(node)));
-        fs::read_to_string(path).is_ok_and(|text| text == format_addresses(addresses))
+        if fs::read_to_string(path).is_ok_and(|text| text == format_addresses(addresses))
             && replies.await.iter().any(Option::is_some)
+        {
+            return Err(refuse_change(format!(
+                "host {old_host} has been replaced at {} already and runs there, so its bundle is \
+                 unchanged; to move it to another machine, stop it first or pass a new --name",
+                addresses.address
+            )));
+        }
+        Ok(false)
     }
 
     /// Returns whether a process that one of `nodes` has replaced accepts connections, at a former address

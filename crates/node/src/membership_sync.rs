@@ -80,6 +80,8 @@ pub enum PushScope {
     Changes,
     /// All of the operator's. The node removes any other that a retired operator key has signed.
     AllRecords,
+    /// Signed by the operator's next key. The node keeps them in memory until its registry names that key.
+    NextSignatures,
 }
 
 /// A node's answer to a push.
@@ -137,6 +139,8 @@ pub struct MembershipSync {
     saved: tokio::sync::Mutex<MembershipDigest>,
     /// Whether a recovery has replaced registry entries that this process has used.
     needs_restart: AtomicBool,
+    /// Those of the last push with [`PushScope::NextSignatures`].
+    next_records: Mutex<Vec<SignedNodeRecord>>,
 }
 
 /// Serves and pulls on the current runtime. `save` runs on a blocking thread after each change, and
@@ -152,13 +156,17 @@ pub fn start_membership_sync(
         save: Arc::new(save),
         saved,
         needs_restart: AtomicBool::new(false),
+        next_records: Mutex::default(),
     });
     serve_pulls(context.clone());
     let server = sync.clone();
     tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, (update, scope)| {
         let (sync, keyring) = (server.clone(), keyring.clone());
         async move {
-            sync.apply_update(update, Source::Operator(scope));
+            match scope {
+                PushScope::NextSignatures => *sync.next_records.lock() = update.node_records,
+                _ => sync.apply_update(update, Source::Operator(scope)),
+            }
             sync.save_changes().await;
             NodeReport {
                 digest: compute_digest(&sync.context),
@@ -243,7 +251,7 @@ impl MembershipSync {
             Source::Operator(PushScope::AllRecords) => {
                 signed.verify_under_any_key(network, &operator_keys).is_ok()
             }
-            Source::Operator(PushScope::Changes) | Source::Node => has_current_key(signed),
+            Source::Operator(_) | Source::Node => has_current_key(signed),
         };
         for signed in update.node_records {
             let NodeRecord { node, incarnation, .. } = signed.record;
@@ -259,6 +267,16 @@ impl MembershipSync {
             {
                 directory.insert_record(signed);
             }
+        }
+    }
+
+    /// Applies `next_records` once the registry names the key that has signed them.
+    fn apply_next_records(&self) {
+        let (mut records, registry) = (self.next_records.lock(), self.context.registry.get());
+        if records.first().is_some_and(|signed| signed.is_signed_by_current_key(&registry)) {
+            let node_records = std::mem::take(&mut *records);
+            let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
+            self.apply_update(update, Source::Node);
         }
     }
 
@@ -340,6 +358,7 @@ impl MembershipSync {
 
     /// A node carries on after a failure, because it can pull the membership again.
     async fn save_changes(&self) -> bool {
+        self.apply_next_records();
         let mut saved = self.saved.lock().await;
         let digest = compute_digest(&self.context);
         if *saved == digest {

@@ -75,7 +75,7 @@ impl RegistryAdmin {
         is_active: bool,
     ) -> Result<(), DeploymentError> {
         if self.get_chain(chain)?.is_active == is_active {
-            return Ok(());
+            return self.supersede_pending_update().await;
         }
         self.submit_change(RegistryChange::SetChainActive { chain, is_active }).await
     }
@@ -84,7 +84,7 @@ impl RegistryAdmin {
         while !self.get_chain(chain)?.is_closed {
             self.submit_change(RegistryChange::SetChainActive { chain, is_active: false }).await?;
         }
-        Ok(())
+        self.supersede_pending_update().await
     }
 
     /// `None` keeps the chain's `burst_seconds`.
@@ -100,7 +100,7 @@ impl RegistryAdmin {
             burst_seconds: burst_seconds.unwrap_or(current.burst_seconds),
         };
         if quota == current {
-            return Ok(());
+            return self.supersede_pending_update().await;
         }
         self.submit_change(RegistryChange::SetChainQuota { chain, quota }).await
     }

@@ -6,12 +6,14 @@
 mod chains;
 mod checkers;
 mod operator_key;
+mod pending_update;
 mod publication;
 mod recovery;
 mod rotation;
 mod time;
 mod tokens;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
@@ -27,6 +29,7 @@ use tokio::time::Instant;
 pub use self::publication::Publication;
 use crate::error::refuse_change;
 use crate::layout::REGISTRY_FILE;
+use crate::placement::Placement;
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
 
@@ -41,6 +44,9 @@ pub struct RegistryAdmin {
     timeout: Duration,
     /// Whether this value has completed a rotation, its own or an interrupted one.
     has_rotated_operator_key: bool,
+    /// Their records are not pushed, because that would fence the old process before the replacement
+    /// can start. A replacement that runs presents its record itself.
+    withheld_replicas: BTreeSet<NodeId>,
     _lock: LockedFile,
 }
 
@@ -70,6 +76,8 @@ impl RegistryAdmin {
     ) -> Result<Self, DeploymentError> {
         let deployment = Self::complete_interrupted_rotation(deployment).await?;
         let mut admin = Self::open_offline(&deployment, timeout)?;
+        // The caller releases them, and fences old processes with their records.
+        admin.withheld_replicas.clear();
         let operator = Operator::new(&admin.deployment)?;
         admin.registry =
             retry_until(admin.compute_deadline(), "the registry", || operator.pull_registry())
@@ -92,6 +100,7 @@ impl RegistryAdmin {
         let endpoint = Operator::new(&deployment)?.get_endpoint().clone();
         let registry = deployment.read_registry()?;
         Ok(Self {
+            withheld_replicas: Placement::read(&deployment)?.unwrap_or_default().withheld_replicas,
             deployment,
             endpoint,
             aggregator_version: registry.get_version(),
@@ -168,6 +177,7 @@ impl RegistryAdmin {
         let (update, aggregator) =
             (&self.sign_change(change)?, &AggregatorClient::new(&self.endpoint));
         let next_endpoint = &self.create_next_endpoint()?;
+        self.save_sent_version(update)?;
         let outcome = retry_until(self.compute_deadline(), "the registry update", || async move {
             match aggregator.call(UpdateRegistry { update: update.clone() }).await {
                 Ok(_) => Ok(Ok(())),

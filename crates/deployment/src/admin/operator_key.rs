@@ -7,7 +7,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use buttonwood_node::pull_registry_entries;
+use buttonwood_node::{MembershipUpdate, PushScope, pull_registry_entries};
 use buttonwood_protocol::{NodeId, NodeRecord, RegistryChange, SecretKey, SignedNodeRecord};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
@@ -40,13 +40,26 @@ impl RegistryAdmin {
         if self.has_rotated_operator_key {
             return Ok(());
         }
+        self.withheld_replicas.clear();
         // Afterwards nodes accept a record of the old key only from an aggregator replica.
         self.publish().await;
         if !self.get_path(NEXT_KEY_FILE).exists() {
             replace_key_file(&self.get_path(NEXT_CREDENTIAL_FILE), &generate_key())?;
         }
-        let key = read_or_create_key_file(&self.get_path(NEXT_KEY_FILE))?.get_public_key();
-        self.submit_change(RegistryChange::RotateOperatorKey { key }).await
+        let key = read_or_create_key_file(&self.get_path(NEXT_KEY_FILE))?;
+        self.push_next_signatures(&key).await;
+        self.submit_change(RegistryChange::RotateOperatorKey { key: key.get_public_key() }).await
+    }
+
+    /// Lets each node's TLS certificate stay valid if the command is interrupted after the commit.
+    async fn push_next_signatures(&self, next_key: &SecretKey) {
+        let records = self.deployment.list_records().into_iter().map(|signed| signed.record);
+        // The next key must never vouch for the credential that it retires.
+        let records = records.filter(|record| record.node != NodeId::Operator);
+        let node_records =
+            records.map(|record| record.sign(self.registry.get_network(), next_key)).collect();
+        let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
+        self.push_to_nodes(self.list_all_nodes(), &update, PushScope::NextSignatures).await;
     }
 
     /// Completes an interrupted rotation if any reachable node knows of it. It does not need the
@@ -77,7 +90,7 @@ impl RegistryAdmin {
         Ok(admin.deployment)
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub(super) fn get_path(&self, name: &str) -> PathBuf {
         self.deployment.get_root().join(name)
     }
 
@@ -114,6 +127,8 @@ impl RegistryAdmin {
         let is_current =
             |next: &NextIdentity| next.key.get_public_key() == self.registry.get_operator_key();
         let Some(next) = self.read_next_identity()?.filter(is_current) else { return Ok(()) };
+        // Only the deployment's records are signed again.
+        self.withheld_replicas.clear();
         // A node that does not know the new key yet accepts only the old credential.
         self.publish().await;
         let old_key = self.deployment.read_operator_key()?;

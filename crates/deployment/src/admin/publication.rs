@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope};
-use buttonwood_protocol::NodeId;
+use buttonwood_node::{
+    MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope, pull_membership,
+};
+use buttonwood_protocol::{NodeId, SignedNodeRecord};
+use buttonwood_transport::TransportError;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use super::RegistryAdmin;
-use crate::{Deployment, DeploymentError};
+use crate::error::refuse_change;
+use crate::{Deployment, DeploymentError, Operator};
 
 /// A node that takes longer pulls the change later.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,6 +28,20 @@ pub struct Publication {
     /// With the cause. Each pulls the changes when it starts, or within two minutes of reaching an
     /// aggregator replica.
     pub unreached_nodes: BTreeMap<NodeId, String>,
+}
+
+/// Starts `call` for one of `nodes` after each `spacing`.
+async fn call_nodes<F: Future>(
+    nodes: Vec<NodeId>,
+    spacing: Duration,
+    call: impl Fn(NodeId) -> F,
+) -> BTreeMap<NodeId, F::Output> {
+    let (started_at, call) = (Instant::now(), &call);
+    let calls = stream::iter(nodes.into_iter().zip(0..)).map(|(node, index)| async move {
+        sleep_until(started_at + spacing * index).await;
+        (node, call(node).await)
+    });
+    calls.buffer_unordered(MAX_CONCURRENT_PUSHES).collect().await
 }
 
 impl RegistryAdmin {
@@ -43,7 +62,9 @@ impl RegistryAdmin {
         deployment: &Deployment,
         excluded_nodes: &[NodeId],
     ) -> Result<Publication, DeploymentError> {
-        let admin = Self::open_offline(deployment, PUSH_TIMEOUT)?;
+        let mut admin = Self::open_offline(deployment, PUSH_TIMEOUT)?;
+        // Their records revoke the credentials of a replaced host.
+        admin.withheld_replicas.retain(|node| !excluded_nodes.contains(node));
         let mut nodes = admin.list_all_nodes();
         nodes.retain(|node| !excluded_nodes.contains(node));
         Ok(admin.publish_to(nodes).await)
@@ -56,14 +77,58 @@ impl RegistryAdmin {
     pub(crate) async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
         let reports = self.update_nodes(nodes).await;
         let node_count = reports.len();
-        let expected = self.compute_digest();
-        let failures = reports.into_iter().filter_map(|(node, report)| match report {
-            Ok(report) if report.digest.has_same_records(&expected) => None,
-            Ok(_) => Some((node, "its node records differ from the operator's".to_owned())),
-            Err(cause) => Some((node, cause)),
+        let expected = &self.compute_digest();
+        let failures = stream::iter(reports).map(|(node, report)| async move {
+            match report {
+                Ok(report) if self.has_published_records(node, &report.digest, expected).await => {
+                    None
+                }
+                Ok(_) => Some((node, "its node records differ from the operator's".to_owned())),
+                Err(cause) => Some((node, cause)),
+            }
         });
-        let unreached_nodes = BTreeMap::from_iter(failures);
+        let failures = failures.buffer_unordered(MAX_CONCURRENT_PUSHES).flat_map(stream::iter);
+        let unreached_nodes: BTreeMap<_, _> = failures.collect().await;
         Publication { updated_count: node_count - unreached_nodes.len(), unreached_nodes }
+    }
+
+    fn remove_withheld_records(&self, mut records: Vec<SignedNodeRecord>) -> Vec<SignedNodeRecord> {
+        records.retain(|signed| !self.withheld_replicas.contains(&signed.record.node));
+        records
+    }
+
+    /// Returns whether `node`, which has reported `digest`, has the records of `expected`, apart from
+    /// those of withheld replicas.
+    async fn has_published_records(
+        &self,
+        node: NodeId,
+        digest: &MembershipDigest,
+        expected: &MembershipDigest,
+    ) -> bool {
+        let is_equal = digest.has_same_records(expected);
+        if is_equal || self.withheld_replicas.is_empty() {
+            return is_equal;
+        }
+        let own = digest.build_update(&self.registry, self.endpoint.get_directory()).node_records;
+        pull_membership(&self.endpoint, node, expected).await.is_ok_and(|pulled| {
+            self.remove_withheld_records(pulled.node_records) == self.remove_withheld_records(own)
+        })
+    }
+
+    /// Fails if a withheld replacement does not run. A rotation of the operator's key revokes the record
+    /// of the old process, which may be its group's only third replica.
+    pub(crate) async fn check_replacements_run(&self) -> Result<(), DeploymentError> {
+        let operator = &Operator::new(&self.deployment)?;
+        let probes = self.withheld_replicas.iter().map(|node| async move {
+            operator.fetch_held_keys(*node).await.is_none().then_some(node)
+        });
+        match join_all(probes).await.into_iter().flatten().next() {
+            Some(node) => Err(refuse_change(format!(
+                "the replacement of {node} has not started, and the rotation would shut out its old \
+                 process; let `buttonwood deploy controller` start it, or pass --force"
+            ))),
+            None => Ok(()),
+        }
     }
 
     pub(super) async fn update_nodes(
@@ -78,12 +143,22 @@ impl RegistryAdmin {
         nodes: Vec<NodeId>,
         spacing: Duration,
     ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
-        let started_at = Instant::now();
-        let updates = stream::iter(nodes.into_iter().zip(0..)).map(|(node, index)| async move {
-            sleep_until(started_at + spacing * index).await;
-            (node, self.update_node(node).await)
-        });
-        updates.buffer_unordered(MAX_CONCURRENT_PUSHES).collect().await
+        call_nodes(nodes, spacing, |node| self.update_node(node)).await
+    }
+
+    /// Sends the same `update` to each of `nodes`.
+    pub(super) async fn push_to_nodes(
+        &self,
+        nodes: Vec<NodeId>,
+        update: &MembershipUpdate,
+        scope: PushScope,
+    ) -> BTreeMap<NodeId, Result<NodeReport, TransportError>> {
+        let push = |node| async move {
+            PushClient::new(&self.endpoint, node)
+                .push_update(update.clone(), scope, PUSH_TIMEOUT)
+                .await
+        };
+        call_nodes(nodes, PUSH_SPACING, push).await
     }
 
     async fn update_node(&self, node: NodeId) -> Result<NodeReport, String> {
@@ -92,14 +167,15 @@ impl RegistryAdmin {
             client.push_update(update, scope, PUSH_TIMEOUT).await.map_err(|error| error.to_string())
         };
         let mut report = push(MembershipUpdate::default(), PushScope::Changes).await?;
-        let update = report.digest.build_update(&self.registry, self.endpoint.get_directory());
+        let mut update = report.digest.build_update(&self.registry, self.endpoint.get_directory());
+        update.node_records = self.remove_withheld_records(update.node_records);
         if update != MembershipUpdate::default() {
             report = push(update, PushScope::Changes).await?;
         }
         if self.registry.get_operator_key_index() > 0
             && !report.digest.has_same_records(&self.compute_digest())
         {
-            let node_records = self.deployment.list_records();
+            let node_records = self.remove_withheld_records(self.deployment.list_records());
             let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
             report = push(update, PushScope::AllRecords).await?;
         }

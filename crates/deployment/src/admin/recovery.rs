@@ -15,12 +15,14 @@ use buttonwood_messages::recovery::{
     AcceptLoss, AcceptedLoss, DeclareLoss, GetRecoveryStatus, GetStartVersion,
     HISTORY_LEASE_DURATION, Halt, RecoveryStatus,
 };
-use buttonwood_node::{AggregatorCallError, AggregatorClient, pull_registry_entries};
+use buttonwood_node::{
+    AggregatorCallError, AggregatorClient, MembershipUpdate, PushScope, pull_registry_entries,
+};
 use buttonwood_protocol::{
     ChainId, GroupId, Height, KeyHolder, NodeId, PublicKey, RegistryChange, RegistryVersion,
     list_replicas,
 };
-use buttonwood_transport::RpcClient;
+use buttonwood_transport::{Refusal, RpcClient, TransportError};
 use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -45,7 +47,11 @@ impl RegistryAdmin {
         is_forced: bool,
     ) -> Result<(AcceptedLoss, Publication), DeploymentError> {
         let mut admin = Self::open_offline(deployment, timeout)?;
-        admin.fetch_registry().await?;
+        // The restored hosts run from the deployment's bundles, which have every replacement.
+        admin.withheld_replicas.clear();
+        let fetch_result = admin.fetch_registry().await;
+        admin.check_operator_key_is_accepted(is_forced).await?;
+        fetch_result?;
         if admin.aggregator_version < admin.registry.get_version() {
             // Disks that were copied back without `restore` carry no mark.
             admin.call_aggregator("the aggregator to halt", DeclareLoss).await?;
@@ -84,6 +90,40 @@ impl RegistryAdmin {
         }
         admin.wait_until_chains_discard(&loss, is_forced).await?;
         Ok((loss, publication))
+    }
+
+    /// Fails if a node refuses the operator's key. No node drops a rotation of that key, so an acceptance
+    /// under the retired one would fork the registry for good. With `is_forced`, members are not asked.
+    async fn check_operator_key_is_accepted(&self, is_forced: bool) -> Result<(), DeploymentError> {
+        let nodes = if is_forced { self.deployment.list_nodes() } else { self.list_all_nodes() };
+        let mut nodes = self.list_nodes_refusing_key(nodes).await;
+        // A node that has missed one of the known rotations pulls it from the aggregator.
+        let deadline = self.compute_deadline();
+        while !nodes.is_empty()
+            && self.registry.get_operator_key_index() > 0
+            && Instant::now() < deadline
+        {
+            sleep(POLL_INTERVAL).await;
+            nodes = self.list_nodes_refusing_key(nodes).await;
+        }
+        let Some(node) = nodes.iter().min() else { return Ok(()) };
+        Err(refuse_change(format!(
+            "{node} refuses the operator key {} of {}, so that key has probably been rotated; \
+             recover with a copy of the deployment from after the rotation, or complete an \
+             interrupted one with `buttonwood operator publish`; --force ignores members' replicas",
+            self.registry.get_operator_key(),
+            self.deployment.get_root().display()
+        )))
+    }
+
+    async fn list_nodes_refusing_key(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let results =
+            self.push_to_nodes(nodes, &MembershipUpdate::default(), PushScope::Changes).await;
+        let key_refusal = Refusal::InvalidSignature { node: NodeId::Operator };
+        let refusals = results.into_iter().filter(|(_, result)| {
+            matches!(result, Err(TransportError::Refused { refusal, .. }) if *refusal == key_refusal)
+        });
+        refusals.map(|(node, _)| node).collect()
     }
 
     /// A sequencer that is cut off from the aggregator asks half of the gateways whether it may serve.
