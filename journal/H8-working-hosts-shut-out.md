@@ -19,4 +19,4 @@
 `repeated_replace_host_same_name.py`: the repeat issued new credentials, and the next operator command fenced the running replacement. The bundle now records the
 command's addresses, and a repeat changes nothing while a node answers with its current credential. Both scripts failed before, and run in CI.
 
-A refusal was rejected, because a script that retries would then fail after a success. The cost: new keys for a running replacement at its own address need a stop or a new name.
+A refusal was rejected at first, because a script that retries would then fail after a success; [A76](A76-second-move-counts-as-repeat.md) made it one. The cost: new keys for a running replacement at its own address need a stop or a new name.

@@ -13,7 +13,7 @@ the supervisor's check for an outdated controller reads. That file also gives ev
 controllers depends.
 
 **Limits.** The new record stays in the layouts after a release that is withdrawn, because the replacement may have started. It is also in
-bundles that are copied by hand, and operator commands [send it to the nodes](H95-command-fences-returned-replica.md).
+bundles that are copied by hand. Operator commands [do not send it](H95-command-fences-returned-replica.md).
 
 **Cost.** One more small file in each layout while a replacement waits.
 

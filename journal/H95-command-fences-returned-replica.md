@@ -10,6 +10,12 @@
 (`placement/recovery_with_withheld_replica.py`): bundles that are copied by hand have the replacement's record, so `accept-loss` reached no node with the earlier one.
 That is worse than this bug.
 
-**Left to try.** Let a command connect with all records, but push a withheld one only to a node that needs it, and accept either record when it compares digests.
+**Fix.** A command connects with all records, but pushes none of a withheld replica. A replacement that runs presents its own. If a node's digest differs, the command pulls those records, and compares
+all but the withheld ones. `accept-loss`, `deploy apply` and `replace-host` for its own nodes push as before.
 
-**Expected failures.** The script with `pause` and `rotate`, and `full_standby_fences_returned_host.py --publish`.
+`rotate-key operator` is refused while a withheld replacement does not run, because `deployment` no longer has the old record to sign again. `--force` rotates, and shuts that process out.
+
+**Cost.** One pull from each node while a replica is withheld. `operator publish` does not revoke the old process of such a replica.
+
+**Tests.** `a_returned_replica_and_its_peer_restart_while_its_replacement_is_withheld` publishes, and the script runs with `rotate` in CI. With `pause`, `publish` and `rotate` it failed before and passes now.
+`recovery_with_withheld_replica.py` passes too.

@@ -30,3 +30,17 @@ which must succeed, so no check can refuse it. The same holds for an original th
 | A maximum age of the genesis | It refuses a late first start, and allows an early reset |
 | A random aggregator key at init | Wallets and clients know only the network id, so they would accept the reset network all the same |
 | A random network id at init | It would make the reset another network, also after a snapshot. But `deploy generate` prints the id, and each bundle, record and certificate is signed for it, so the hosts could not start before the init. |
+
+## Why the two open cases have no fix
+
+Compare two runs of `deploy init`. In the first, the network has never run. In the second it has, and then every host was rebuilt from the generated bundles, and the operator's directory is the snapshot or the unused original.
+Each file, inode and process that the command can reach is the same in both, and only the clock differs, which a late first start changes as well. The first must succeed, so the second does.
+Three designs leave that argument, and each was worked through:
+
+| Design | Result |
+|---|---|
+| No `--force`, so that only the original can ever initialize | It closes the second case, but not the snapshot. A network could then never start from a file system without stable inode numbers, or be generated offline and initialized elsewhere. |
+| A command that hands the marker over, and removes it from the original | The receiving side is a copy of an archive, which can be unpacked twice. It is `--force` after deleting the original. |
+| The hosts draw the network id at init | It turns both resets into another network. But releases 0.1.0 and 0.2.0 promise the id that `deploy generate` prints, and it is the hash of the genesis that every record and wallet is bound to. |
+
+What is left is state outside the operator's machines, and the protocol uses that: the first old proof that a client or member shows halts the reset network.

@@ -8,13 +8,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use buttonwood_node::{MembershipUpdate, PushScope, pull_registry_entries};
-use buttonwood_protocol::{NodeId, NodeRecord, RegistryChange, SecretKey, SignedNodeRecord};
+use buttonwood_protocol::{
+    NodeId, NodeRecord, RegistryChange, RegistryEntry, SecretKey, SignedNodeRecord,
+};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
 use futures::{StreamExt, stream};
 
 use super::RegistryAdmin;
-use crate::error::IoContext;
+use crate::error::{IoContext, refuse_change};
 use crate::files::{
     generate_key, read_or_create_key_file, replace_key_file, sync_parent_directory,
 };
@@ -88,6 +90,20 @@ impl RegistryAdmin {
         admin.deployment.write_registry(&admin.registry)?;
         admin.complete_operator_rotation().await?;
         Ok(admin.deployment)
+    }
+
+    /// Completes a rotation that was sent to an aggregator that has lost its data since. An unreachable
+    /// node may hold that entry, which no recovery can replace. Signing it again gives the same bytes.
+    pub(super) async fn adopt_pending_rotation(&mut self) -> Result<(), DeploymentError> {
+        let Some(next) = self.read_next_identity()? else { return Ok(()) };
+        let key = next.key.get_public_key();
+        if key != self.registry.get_operator_key() && self.has_pending_update()? {
+            let update = self.sign_change(RegistryChange::RotateOperatorKey { key })?;
+            let entry = RegistryEntry { update, retirement: None };
+            self.registry.apply_entry(entry).map_err(refuse_change)?;
+            self.deployment.write_registry(&self.registry)?;
+        }
+        self.complete_operator_rotation().await
     }
 
     pub(super) fn get_path(&self, name: &str) -> PathBuf {

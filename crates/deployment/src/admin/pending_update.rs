@@ -26,17 +26,22 @@ impl RegistryAdmin {
         replace_file(&self.get_path(SENT_VERSION_FILE), text.as_bytes(), PUBLIC_MODE)
     }
 
-    /// Ends a command that has nothing to change. If an update may still be in flight, it commits one
-    /// without effect under the same version, and fails if the other commits first.
-    pub(super) async fn supersede_pending_update(&mut self) -> Result<(), DeploymentError> {
+    /// Returns whether an update has been sent whose version the known registry has not reached.
+    pub(super) fn has_pending_update(&self) -> Result<bool, DeploymentError> {
         let path = self.get_path(SENT_VERSION_FILE);
         if !path.exists() {
-            return Ok(());
+            return Ok(false);
         }
         let sent_version: u32 = read_text_file(&path)?.trim().parse().map_err(|error| {
             refuse_change(format!("{} is not a registry version: {error}", path.display()))
         })?;
-        if sent_version <= self.registry.get_version().0 {
+        Ok(sent_version > self.registry.get_version().0)
+    }
+
+    /// Ends a command that has nothing to change. If an update may still be in flight, it commits one
+    /// without effect under the same version, and fails if the other commits first.
+    pub(super) async fn supersede_pending_update(&mut self) -> Result<(), DeploymentError> {
+        if !self.has_pending_update()? {
             return Ok(());
         }
         let threshold = self.registry.get_attestation_threshold();

@@ -46,6 +46,7 @@ impl RegistryAdmin {
         key: PublicKey,
         is_forced: bool,
     ) -> Result<(AcceptedLoss, Publication), DeploymentError> {
+        let deployment = &Self::complete_interrupted_rotation(deployment).await?;
         let mut admin = Self::open_offline(deployment, timeout)?;
         // The restored hosts run from the deployment's bundles, which have every replacement.
         admin.withheld_replicas.clear();
@@ -63,6 +64,7 @@ impl RegistryAdmin {
             }
             admin.collect_registry_entries().await?;
             admin.check_next_key(KeyHolder::Aggregator, key, is_forced).await?;
+            admin.adopt_pending_rotation().await?;
             let change = admin.registry.plan_retirement(admin.find_cut_key_version(), key);
             // The aggregator applies the lost entries together with a revert.
             if matches!(change, RegistryChange::RotateAggregatorKey { .. }) {
@@ -109,8 +111,8 @@ impl RegistryAdmin {
         let Some(node) = nodes.iter().min() else { return Ok(()) };
         Err(refuse_change(format!(
             "{node} refuses the operator key {} of {}, so that key has probably been rotated; \
-             recover with a copy of the deployment from after the rotation, or complete an \
-             interrupted one with `buttonwood operator publish`; --force ignores members' replicas",
+             recover with a copy of the deployment from after the rotation; --force \
+             ignores members' replicas",
             self.registry.get_operator_key(),
             self.deployment.get_root().display()
         )))

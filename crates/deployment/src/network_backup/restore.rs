@@ -123,7 +123,7 @@ impl NetworkBackup {
                     // Without a next key, this is a late restore of a chain, after `accept-loss`.
                     let has_advanced = group == GroupId::Aggregator
                         && has_next_key(&node)
-                        && ImportedBackup::has_advanced(&directory)
+                        && ImportedBackup::has_advanced(&directory, source.read_log_index())
                             .await
                             .map_err(io::Error::other)
                             .with_path("read", &target)?;
@@ -140,8 +140,11 @@ impl NetworkBackup {
             }
             let Some(hash) = hash else { return Ok(RestoreOutcome::Missing) };
             source.write_pending(&hash)?;
-            node.restore_backup(&path, Some(hash)).await?;
+            let summary = node.restore_backup(&path, Some(hash)).await?;
             source.commit_pending()?;
+            if group == GroupId::Aggregator {
+                source.write_log_index(summary.last_log_index)?;
+            }
             Ok(RestoreOutcome::Restored)
         })
         .await

@@ -12,6 +12,8 @@ use crate::files::{
 };
 
 const FILE_NAME: &str = "backup-hash";
+/// Holds the index of the backup's last log entry, in decimal. An interrupted restore may lack it.
+const LOG_INDEX_FILE_NAME: &str = "backup-log-index";
 
 /// The directory appears atomically, so the file is written beside it first, and then moves into it.
 pub(super) struct SourceFile {
@@ -31,6 +33,15 @@ impl SourceFile {
         fs::read(&self.path)
             .or_else(|_| fs::read(&self.pending_path))
             .is_ok_and(|bytes| bytes == hash)
+    }
+
+    pub fn read_log_index(&self) -> Option<u64> {
+        fs::read_to_string(self.path.with_file_name(LOG_INDEX_FILE_NAME)).ok()?.parse().ok()
+    }
+
+    pub fn write_log_index(&self, log_index: u64) -> Result<(), DeploymentError> {
+        let path = self.path.with_file_name(LOG_INDEX_FILE_NAME);
+        replace_file(&path, log_index.to_string().as_bytes(), PUBLIC_MODE)
     }
 
     pub fn write_pending(&self, hash: &Hash) -> Result<(), DeploymentError> {

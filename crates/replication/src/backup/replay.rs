@@ -48,9 +48,17 @@ fn open_undamaged_store(directory: &DataDirectory) -> Result<Option<Store>, Repl
 
 impl ImportedBackup {
     /// Returns whether an aggregator replica may have appended an irrevocable entry since the import into `directory`.
-    pub async fn has_advanced(directory: &DataDirectory) -> Result<bool, ReplicationError> {
+    /// `last_log_index` is that of the import, if it is known.
+    pub async fn has_advanced(
+        directory: &DataDirectory,
+        last_log_index: Option<u64>,
+    ) -> Result<bool, ReplicationError> {
         let Some(store) = open_undamaged_store(directory)? else { return Ok(true) };
         let stored = open_log(directory, &store).await?.0.get_history().unwrap_or_default();
+        // Crashes during the first start can take a replica through several histories.
+        if last_log_index.is_some_and(|index| stored.history.is_revocable_after(index)) {
+            return Ok(false);
+        }
         // A replica of the aggregator removes the marker once it has caught up, so it has lost that record.
         let marker_path = directory.get_path().join(RESTORE_MARKER_FILE);
         let has_marker =

@@ -65,6 +65,14 @@ impl History {
         self.irrevocable_log_id > self.current.base_log_id
     }
 
+    /// Returns whether the last branch with an irrevocable entry is known to end at or before `log_index`.
+    pub fn is_revocable_after(&self, log_index: u64) -> bool {
+        let bases = self.ancestors.iter().chain([&self.current]).filter_map(|it| it.base_log_id);
+        bases
+            .filter(|base| base.index <= log_index)
+            .any(|base| self.irrevocable_log_id.is_some_and(|id| id <= base))
+    }
+
     /// Records that the entry `id` must not be undone by a return to an earlier history.
     pub fn mark_irrevocable(&mut self, id: LogId) {
         if !self.is_irrevocable() && self.current.base_log_id < Some(id) {
@@ -144,6 +152,19 @@ mod tests {
             }
         }
         assert!(child.agrees_until(&grandchild, build_id(3, 20)));
+    }
+
+    #[test]
+    fn a_history_is_revocable_only_after_its_last_irrevocable_branch() {
+        assert!(!History::default().create_branch(1, build_id(2, 10)).is_revocable_after(10));
+        let mut original = History::default().create_branch(1, build_id(1, 1));
+        original.mark_irrevocable(LogId { term: 2, index: 2 });
+        assert!(!original.is_revocable_after(10));
+        assert!(!original.create_branch(2, build_id(2, 11)).is_revocable_after(10));
+        let mut restored = original.create_branch(2, build_id(2, 10));
+        assert!(restored.create_branch(3, build_id(3, 15)).is_revocable_after(10));
+        restored.mark_irrevocable(LogId { term: 3, index: 12 });
+        assert!(!restored.create_branch(3, build_id(3, 15)).is_revocable_after(10));
     }
 
     #[test]

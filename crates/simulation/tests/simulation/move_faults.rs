@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use buttonwood_deployment::Operator;
+use buttonwood_deployment::{Operator, RegistryAdmin};
 use buttonwood_protocol::{GroupId, Height, NodeId};
 use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 use buttonwood_simulation::{Cluster, Command, Configuration, Workload};
@@ -302,6 +302,10 @@ fn a_returned_replica_and_its_peer_restart_while_its_replacement_is_withheld() {
         [false, true].into_iter().for_each(|has_power| cluster.set_host_power(host, has_power));
     }
     cluster.run_for(20 * SECOND);
+    let publish = cluster.spawn_task(NodeId::Operator, move |_| {
+        SendWrapper::new(async move { RegistryAdmin::publish_records(&deployment, &[]).await })
+    });
+    assert!(cluster.wait_for_task("publishing", publish).unwrap().updated_count > 0);
     assert_eq!(controller.count_lines_with(&format!("starting {replica}")), 0);
     assert_eq!(cluster.simulation.get_status(machine), ProcessStatus::Running);
 
