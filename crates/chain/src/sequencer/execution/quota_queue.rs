@@ -23,6 +23,26 @@ pub struct QuotaQueue {
     reservations: VecDeque<Reservation>,
     /// The sum of the reservations' `used_counts`: each client's exits since the first was made.
     total_counts: ExitCounts,
+    /// The exits that were made while any reservation existed.
+    total_exit_count: u64,
+}
+
+/// When a reservation has caused [`RESERVATION_TIMEOUT`] of the bucket's refills to be lost.
+#[derive(Clone, Copy)]
+struct Deadline {
+    start: Instant,
+    /// [`QuotaQueue::total_exit_count`] at `start`.
+    start_exit_count: u64,
+    exits_per_second: u32,
+}
+
+impl Deadline {
+    /// The refills that replace the exits since `start` are not lost, so their time does not count.
+    fn has_passed(self, total_exit_count: u64, now: Instant) -> bool {
+        let refill_time = Duration::from_secs(total_exit_count - self.start_exit_count)
+            .checked_div(self.exits_per_second);
+        self.start + RESERVATION_TIMEOUT + refill_time.unwrap_or_default() <= now
+    }
 }
 
 struct Reservation {
@@ -32,7 +52,7 @@ struct Reservation {
     output_count: u64,
     expires_at: Instant,
     /// See [`QuotaQueue::record_unused_quota`]. A refusal does not extend it.
-    deadline: Option<Instant>,
+    deadline: Option<Deadline>,
     /// Each client's exits between the creation of this reservation and that of the next.
     used_counts: ExitCounts,
 }
@@ -41,7 +61,9 @@ impl QuotaQueue {
     pub fn remove_expired(&mut self, now: Instant) {
         for index in (0..self.reservations.len()).rev() {
             let Reservation { expires_at, deadline, .. } = self.reservations[index];
-            if expires_at <= now || deadline.is_some_and(|deadline| deadline <= now) {
+            if expires_at <= now
+                || deadline.is_some_and(|it| it.has_passed(self.total_exit_count, now))
+            {
                 self.remove_reservation(index);
             }
         }
@@ -86,6 +108,7 @@ impl QuotaQueue {
         for counts in [&mut last.used_counts, &mut self.total_counts] {
             *counts.entry(client).or_default() += exit_count;
         }
+        self.total_exit_count += exit_count;
         self.remove_fulfilled();
     }
 
@@ -93,8 +116,13 @@ impl QuotaQueue {
     /// that is nearly full, its refills are about to be lost, so the present reservations get a deadline.
     pub fn record_unused_quota(&mut self, free_count: u64, quota: Quota, now: Instant) {
         if free_count + u64::from(quota.exits_per_second) / 2 >= quota.get_burst_exits() {
+            let deadline = Deadline {
+                start: now,
+                start_exit_count: self.total_exit_count,
+                exits_per_second: quota.exits_per_second,
+            };
             for reservation in &mut self.reservations {
-                reservation.deadline.get_or_insert(now + RESERVATION_TIMEOUT);
+                reservation.deadline.get_or_insert(deadline);
             }
         }
     }
@@ -204,10 +232,8 @@ mod tests {
         assert_eq!(list_reserved_counts(&queue), [400, 0, 400]);
     }
 
-    /// Expected failure. Delete `should_panic` with the fix.
     #[test]
-    #[should_panic(expected = "the first client has lost its turn")]
-    fn known_issue_s14_reservation_outlasts_another_clients_share_of_a_full_bucket() {
+    fn reservation_outlasts_another_clients_share_of_a_full_bucket() {
         let (mut queue, now) = (QuotaQueue::default(), Instant::now());
         queue.record_refusal(ClientId(0), 400, QUOTA, now);
         queue.record_exits(ClientId(1), 400);
@@ -220,6 +246,12 @@ mod tests {
             400,
             "the first client has lost its turn"
         );
+        // The 350 exits take 3.5 s to refill.
+        queue.record_refusal(ClientId(0), 400, QUOTA, now + RESERVATION_TIMEOUT);
+        for (delay_ms, expected_count) in [(3_499, 400), (3_500, 0)] {
+            queue.remove_expired(now + RESERVATION_TIMEOUT + Duration::from_millis(delay_ms));
+            assert_eq!(queue.get_reserved_count(ClientId(1)), expected_count);
+        }
     }
 
     #[test]
