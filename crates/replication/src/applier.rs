@@ -101,6 +101,12 @@ impl SharedApplier {
     pub async fn lock_applier(&self) -> MutexGuard<'_, Applier> {
         self.0.lock().await
     }
+
+    pub fn expedite_flush(&self) {
+        if let Ok(mut applier) = self.0.try_lock() {
+            applier.flush_schedule.is_expedited = true;
+        }
+    }
 }
 
 pub(crate) struct Applier {

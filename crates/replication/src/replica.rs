@@ -120,6 +120,12 @@ impl<M: StateMachine> Replica<M> {
         get_status(&self.handle.context)
     }
 
+    /// Makes a flush due after the next applied entry. It has no effect while entries are being applied,
+    /// so the caller repeats it until `flushed_index` advances.
+    pub fn expedite_flush(&self) {
+        self.handle.context.applier.expedite_flush();
+    }
+
     /// Serves the operator's calls forever. The group is initialized only if all three replicas
     /// are empty and `check_initialization` succeeds. With `is_run_by_member`, the credential of
     /// any of the chain's replicas may make these calls too.

@@ -24,7 +24,8 @@ use tokio::time::{Instant, sleep};
 
 use self::catch_up::CatchUpTracker;
 use self::pressure::{
-    ClaimBudget, DiskPressure, GrowthBaseline, compute_check_interval, describe_refusal, is_low,
+    ClaimBudget, DiskPressure, FlushTracker, GrowthBaseline, compute_check_interval,
+    describe_refusal, is_low,
 };
 use crate::sequencer::Chain;
 
@@ -72,12 +73,20 @@ impl DiskGuard {
         describe_refusal(&self.map_reports(|report| report.pressure))
     }
 
-    /// Counts the claims of a committed epoch.
-    pub fn record_claims(&self, sources: impl Iterator<Item = ChainId> + Clone) {
+    /// Counts the claims of a committed epoch. `get_last_log_index` is called only while a disk is low.
+    pub fn record_claims(
+        &self,
+        sources: impl Iterator<Item = ChainId> + Clone,
+        get_last_log_index: impl FnOnce() -> Option<u64>,
+    ) {
+        if !self.map_reports(|report| report.budget.is_some()).contains(&true) {
+            return;
+        }
+        let last_log_index = get_last_log_index();
         let mut reports = self.reports.lock();
         let reports = reports.iter_mut().flatten().filter(|(_, time)| is_current(*time));
         for budget in reports.filter_map(|(report, _)| report.budget.as_mut()) {
-            sources.clone().for_each(|source| budget.record_claim(source));
+            sources.clone().for_each(|source| budget.record_claim(source, last_log_index));
         }
     }
 
@@ -175,10 +184,11 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
     let mut stored_baseline = read_baseline(host, &baseline_path).await;
     let (mut baseline, budget) = stored_baseline.clone().unzip();
     let (mut previous_report, mut peers) = (DiskReport { pressure: None, budget }, None);
-    let mut catch_up = CatchUpTracker::default();
+    let (mut catch_up, mut flushes) = (CatchUpTracker::default(), FlushTracker::default());
     loop {
         // Before the measurements, so that a catch-up that ends during them leaves no baseline.
-        let has_all_data = catch_up.has_all_data(&chain.replica.get_status());
+        let status = chain.replica.get_status();
+        let has_all_data = catch_up.has_all_data(&status);
         let (file_system, path) = (host.get_file_system().clone(), data_path.clone());
         // The scan reports a data directory that cannot be read.
         let space = host.run_blocking(move || file_system.measure_space(&path)).await.ok();
@@ -195,6 +205,12 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
                 report.pressure = GrowthBaseline::assess_disk(&mut assessed, space, stored_bytes);
                 report.budget = assessed.map(|it| it.compute_claim_budget(space, stored_bytes));
                 report.merge_counts(previous_report.budget.as_ref());
+                if let Some(budget) = &mut report.budget {
+                    flushes.update_budget(budget, status.flushed_index);
+                    if has_all_data && budget.needs_flush() {
+                        chain.replica.expedite_flush();
+                    }
+                }
                 if has_all_data {
                     baseline = assessed;
                 }

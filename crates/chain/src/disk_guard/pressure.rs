@@ -1,6 +1,6 @@
 //! Decides whether a replica fills its disk, and whether its chain must therefore refuse new work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,8 +18,10 @@ const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// A disk is checked often enough that it cannot become low unnoticed at this rate.
 const MAX_FILL_BYTES_PER_SECOND: u64 = 1 << 30;
 const MAX_CHECK_INTERVAL_SECONDS: u64 = 30;
-/// An estimate of what a replica stores for one claim.
+/// An estimate of what a replica stores for one claim, until a flush has measured less.
 const STORED_CLAIM_BYTES: u64 = 128;
+/// A replica flushes early once that estimate accounts for this share of its allowance.
+const UNFLUSHED_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DiskPressure {
@@ -79,6 +81,8 @@ impl GrowthBaseline {
             total_count: allowance_bytes / STORED_CLAIM_BYTES,
             remaining_count: remaining_bytes / STORED_CLAIM_BYTES,
             used_counts: BTreeMap::new(),
+            counted_index: None,
+            flushed_count: 0,
         }
     }
 
@@ -95,16 +99,23 @@ pub struct ClaimBudget {
     /// As of the replica's last flush.
     remaining_count: u64,
     used_counts: BTreeMap<ChainId, u64>,
+    /// No claim in `used_counts` has a higher log index.
+    counted_index: Option<u64>,
+    /// How many of the claims in `used_counts` the replica has flushed.
+    flushed_count: u64,
 }
 
 impl ClaimBudget {
-    pub fn record_claim(&mut self, source: ChainId) {
+    pub fn record_claim(&mut self, source: ChainId, last_log_index: Option<u64>) {
+        self.counted_index = self.counted_index.max(last_log_index);
         *self.used_counts.entry(source).or_default() += 1;
     }
 
     /// Only the sequencer adds to the counts, so the higher of two is the later.
     pub fn merge_counts(&mut self, other: &Self) {
         if self.baseline_id == other.baseline_id {
+            self.counted_index = self.counted_index.max(other.counted_index);
+            self.flushed_count = self.flushed_count.max(other.flushed_count);
             for (source, count) in &other.used_counts {
                 let used_count = self.used_counts.entry(*source).or_default();
                 *used_count = (*used_count).max(*count);
@@ -115,9 +126,49 @@ impl ClaimBudget {
     /// Returns whether `source` has used more than is left. So each leaves a share to the others and to
     /// the chain's own users.
     pub fn is_exceeded_by(&self, source: ChainId) -> bool {
-        // The counts include the claims that no flush has measured yet.
-        let unused_count = self.total_count.saturating_sub(self.used_counts.values().sum());
-        self.used_counts.get(&source) > Some(&self.remaining_count.min(unused_count))
+        let Some(&source_count) = self.used_counts.get(&source) else { return false };
+        // Flushed claims are charged at most the measured growth, and the others the estimate.
+        let growth_count = self.total_count.saturating_sub(self.remaining_count);
+        let claim_count = self.count_claims();
+        let charged_count =
+            claim_count.saturating_sub(self.flushed_count.saturating_sub(growth_count));
+        let unused_count = self.remaining_count.min(self.total_count.saturating_sub(charged_count));
+        // The source's charge is `source_count / claim_count` of `charged_count`.
+        u128::from(source_count) * u128::from(charged_count)
+            > u128::from(unused_count) * u128::from(claim_count)
+    }
+
+    /// A stopped source adds no entries, so the regular flush that measures its claims may be far off.
+    pub fn needs_flush(&self) -> bool {
+        self.count_claims().saturating_sub(self.flushed_count)
+            > self.total_count / UNFLUSHED_DIVISOR
+    }
+
+    fn count_claims(&self) -> u64 {
+        self.used_counts.values().sum()
+    }
+}
+
+/// Determines how many of a budget's claims its replica has flushed.
+#[derive(Default)]
+pub struct FlushTracker {
+    baseline_id: (u64, u64),
+    /// Earlier values of the budget's `counted_index` and claim count that no flush covers yet.
+    samples: VecDeque<(Option<u64>, u64)>,
+}
+
+impl FlushTracker {
+    /// `flushed_index` must have been read before the measurement from which `budget` was computed.
+    pub fn update_budget(&mut self, budget: &mut ClaimBudget, flushed_index: Option<u64>) {
+        if std::mem::replace(&mut self.baseline_id, budget.baseline_id) != budget.baseline_id {
+            self.samples.clear();
+        }
+        self.samples.pop_back_if(|(index, _)| *index == budget.counted_index);
+        self.samples.push_back((budget.counted_index, budget.count_claims()));
+        while let Some((_, count)) = self.samples.pop_front_if(|(index, _)| *index <= flushed_index)
+        {
+            budget.flushed_count = budget.flushed_count.max(count);
+        }
     }
 }
 
@@ -177,28 +228,37 @@ mod tests {
         GrowthBaseline::assess_disk(&mut baseline, space, 0);
         let mut budget = baseline.unwrap().compute_claim_budget(space, 0);
         let accepted_count = (0..).position(|_| {
-            budget.record_claim(ChainId(1));
+            budget.record_claim(ChainId(1), Some(1));
             budget.is_exceeded_by(ChainId(1))
         });
         assert_eq!((accepted_count, budget.is_exceeded_by(ChainId(2))), (Some(400), false));
     }
 
-    /// Expected failure. Delete `should_panic` with the fix.
-    #[test]
-    #[should_panic(expected = "the source is stopped although the replica has not grown")]
-    fn known_issue_h96_claims_that_took_no_space_stop_no_source() {
+    /// Returns whether the source of 700 claims at log index 7 is stopped. The allowance is for 800.
+    fn is_stopped_after_flush(flushed_index: u64, growth_bytes: u64) -> bool {
         let space =
             DiskSpace { size_bytes: 10_000_000, available_bytes: 800 * STORED_CLAIM_BYTES * 8 };
         let mut baseline = None;
         GrowthBaseline::assess_disk(&mut baseline, space, 0);
         let mut before_flush = baseline.unwrap().compute_claim_budget(space, 0);
-        (0..401).for_each(|_| before_flush.record_claim(ChainId(1)));
-        let mut after_flush = baseline.unwrap().compute_claim_budget(space, 1);
+        (0..700).for_each(|_| before_flush.record_claim(ChainId(1), Some(7)));
+        let mut after_flush = baseline.unwrap().compute_claim_budget(space, growth_bytes);
         after_flush.merge_counts(&before_flush);
-        assert!(
-            !after_flush.is_exceeded_by(ChainId(1)),
-            "the source is stopped although the replica has not grown"
-        );
+        FlushTracker::default().update_budget(&mut after_flush, Some(flushed_index));
+        after_flush.is_exceeded_by(ChainId(1))
+    }
+
+    #[test]
+    fn flushed_claims_are_charged_their_measured_size() {
+        for (growth_count, expected) in [(0, false), (400, false), (401, true)] {
+            let is_stopped = is_stopped_after_flush(7, growth_count * STORED_CLAIM_BYTES);
+            assert_eq!(is_stopped, expected, "growth_count {growth_count}");
+        }
+    }
+
+    #[test]
+    fn flush_of_a_lagging_replica_does_not_measure_later_claims() {
+        assert!(is_stopped_after_flush(6, 0));
     }
 
     #[test]

@@ -259,7 +259,10 @@ impl Sequencer {
 
     fn record_commit(&self, epoch: Arc<Epoch>, received_at: Option<Instant>) {
         self.chain.metrics.record_commit(&epoch);
-        self.chain.disk_guard.record_claims(epoch.executed.credits.iter().map(|it| it.source));
+        let sources = epoch.executed.credits.iter().map(|it| it.source);
+        self.chain
+            .disk_guard
+            .record_claims(sources, || self.chain.replica.get_status().last_log_index);
         if let Some(received_at) = received_at {
             self.chain.metrics.delivery.record_operation(epoch.get_header().height, received_at);
         }

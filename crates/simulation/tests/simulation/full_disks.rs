@@ -196,3 +196,32 @@ fn neither_a_failover_nor_a_restart_renews_a_stopped_sources_share() {
     }
     transfer_locally(&mut cluster, DESTINATION);
 }
+
+#[test]
+fn a_source_whose_flushed_claims_fit_on_a_low_disk_is_not_stopped() {
+    let mut configuration = Configuration::new(1);
+    for replication in configuration.chains.iter_mut().map(|chain| &mut chain.replication) {
+        // No regular flush is due in this test.
+        replication.flush_interval_bytes = 64 << 20;
+    }
+    let mut cluster = Cluster::start(configuration);
+    let replica = find_follower(&mut cluster, DESTINATION);
+    // Half of the allowance is 8,192 claims at their estimated size.
+    let disk = cluster.simulation.get_disk(cluster.get_machine(replica));
+    disk.set_space(DiskSpace { size_bytes: 200 << 20, available_bytes: 16 << 20 });
+    cluster.simulation.run_for(32 * SECOND);
+    for _ in 0..20 {
+        cluster.run_as_operator("withdrawing", |client| async move {
+            let withdrawal = sign_withdrawal(&client, 500, ClaimMode::Automatic);
+            client.submit_operations(vec![withdrawal]).await
+        });
+        cluster.simulation.run_for(SECOND);
+    }
+    cluster.simulation.run_for(30 * SECOND);
+    let claim = cluster.run_as_operator("reading the last claim", move |client| async move {
+        let position = buttonwood_protocol::Position(9_999);
+        let request = buttonwood_messages::chain::GetClaim { source: SOURCE, position };
+        client.retry_call(DESTINATION, request).await.unwrap()
+    });
+    assert!(claim.is_some(), "the source is stopped");
+}
