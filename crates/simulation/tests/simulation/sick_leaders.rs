@@ -230,3 +230,26 @@ fn a_failure_that_all_replicas_share_moves_no_leader_even_when_it_ends() {
         assert_eq!(read_status(&mut cluster, leader).role, role, "after {outage_ms} ms");
     }
 }
+
+/// Expected failure. Delete `should_panic` with the fix.
+///
+/// The gateways get under 1% of the time, as on an overloaded core. That affects all replicas equally.
+#[test]
+#[should_panic(expected = "starved gateways have moved the aggregator's leader")]
+fn known_issue_h10_starved_gateways_move_no_leader() {
+    let mut cluster = start_cluster();
+    let gateways = cluster.list_machines(&[0, 1, 2, 3].map(NodeId::Gateway));
+    let leader = cluster.wait_for_leader(GroupId::Aggregator);
+    for _ in 0..60 {
+        for (is_paused, range_ms) in [(true, 3_000..=12_000), (false, 2..=60)] {
+            gateways.iter().for_each(|gateway| cluster.simulation.set_paused(*gateway, is_paused));
+            let duration_ms = cluster.simulation.draw_random(range_ms);
+            cluster.simulation.run_for(std::time::Duration::from_millis(duration_ms));
+        }
+        assert_eq!(
+            cluster.find_leader(GroupId::Aggregator),
+            Some(leader),
+            "starved gateways have moved the aggregator's leader"
+        );
+    }
+}
