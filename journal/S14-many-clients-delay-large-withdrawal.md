@@ -25,6 +25,9 @@ Test: `renewed_reservation_ends_only_if_it_has_kept_a_nearly_full_bucket_unused`
 A further tester's `hub/deadline_starves_second_large_withdrawal.py` showed that this deadline also ended the reservations behind one that was then used. An honest client that needed over 5 s
 of refills got no receipt in 170 s. A used reservation now clears the others' deadlines. Test: `used_reservation_passes_no_deadline_to_the_next`.
 
-**Still open.** With that fix, the script's longest gaps were 84, 87, 94 and 120 s, against 60, 60 and 62 s before the deadline existed. Its limit is 90 s, so it has no row in `cases.tsv`.
-By reading, another client's share can empty a nearly full bucket, and the first reservation then ends before the refill. The deadline stays, because without it an unfunded wallet stops
-a client for good. Expected failure: `known_issue_s14_reservation_outlasts_another_clients_share_of_a_full_bucket`.
+With that fix, the script's longest gaps were 84, 87, 94 and 120 s, against 60, 60 and 62 s before the deadline existed. Another client's share could empty a nearly full bucket,
+and the first reservation then ended before the refill.
+
+The deadline now counts only lost refills: each exit moves it by the time that its refill takes. Clearing it whenever the bucket is not nearly full was rejected, because a few small
+withdrawals would then keep an unfunded reservation beside an idle quota. The longest gaps of six runs were 57, 63, 67, 67, 78 and 78 s, and the unfunded script's busy client waited 6.1 s.
+Test: `reservation_outlasts_another_clients_share_of_a_full_bucket`, which was the expected failure.
