@@ -9,9 +9,24 @@ A long-running client signed a retry with an earlier `valid_until_ms` than anoth
 **Fix.** If the caller gives the id, they sign from a read that started at most 1 s ago. A gateway's read is linearizable, so that checkpoint is at least as late as any that another client had by then.
 Rust's `withdraw`, `transfer` and `issue_token` keep the cached one, because they sign again after a refusal.
 
-| Option that would close the last second | Why not |
+**Why the last second needs a read for each signing.** Suppose that client B signs without a message. Take two runs that differ only in that, in the second, a new checkpoint appears after B's last read
+and client A signs from it. B signs the same time in both. Making A wait until B's reading has aged out does not help: A's own reading is then too old for the same reason.
+So at least one of any two signings must take a round trip, and no client knows that it is the retry.
+
+**Attempt, undone.** A developer, a model, made TypeScript's `signAction` use only a read that started after the call. Each figure is from one run on a devnet.
+
+| | Reading of up to 1 s | A read for each signing |
+|---|---|---|
+| `sdk/immediate_retry_signs_earlier_time.mjs` | Fails | Passes |
+| A loop signs 4,000 given ids | 1.1 s | 406 s, because a gateway spaces its reads by 100 ms |
+| `submitBatch` of those | 4,000 receipts | 2,949 receipts and **1,051 `EXPIRED`** |
+| A signs an id twice, and then B | B's time is 1 ms earlier | The same |
+
+So it breaks a program that follows the documents of 0.2.0, and still leaves a case. Without the gateway's spacing, a round trip of 100 ms would do the same.
+
+| Other option | Why not |
 |---|---|
-| A read for each signing | A gateway spaces these reads by 100 ms. By calculation, a loop that signs 3,000 operations would outlast their lifetime. |
+| A budget of reads, and then the cached reading | The bug needs a client that has read within a second, which is usually one that signs continuously and has no budget left |
 | `submit` signs again after a refusal | It has no key. The caller would also not know the later time, and could take its own signing's `EXPIRED` for the id's. |
 | The chain's refusal covers later times | It would refuse the strictly later signing that the API documents |
 

@@ -138,8 +138,13 @@ async fn collect_balance_pages(
 async fn get_certificate(
     client: &Client,
     chain: ChainId,
-    height: Option<Height>,
+    mut height: Option<Height>,
 ) -> Result<Value, Failure> {
+    // A paused chain's latest epoch has no certificate.
+    if height.is_none() && client.is_chain_paused(chain) {
+        let header = client.fetch_certified_header(chain).await?;
+        height = header.map(|header| header.height).filter(|height| *height > Height(0));
+    }
     let certificate = client.get_certificate(chain, height).await?;
     let mut report = describe_certificate(&certificate);
     report["certificate"] = hex::encode(encode(&*certificate)).into();

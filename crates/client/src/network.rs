@@ -7,8 +7,9 @@ use buttonwood_api::proto::{self, ReplicaScope};
 use buttonwood_api::{NetworkHealth, NetworkInfo};
 use buttonwood_merkle::log::compute_root;
 use buttonwood_messages::aggregator::NetworkStatus;
+use buttonwood_messages::health::NetworkProblem;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Registry, hash_network_leaf};
+use buttonwood_protocol::{ChainId, EpochHeader, Registry, hash_network_leaf};
 use tokio::time::Instant;
 
 use crate::Client;
@@ -43,6 +44,19 @@ impl Client {
     /// Verifies the checkpoint and the headers. No proof covers the other fields.
     pub async fn get_network_status(&self) -> Result<NetworkStatus, ApiError> {
         Ok(self.get_network_health(ReplicaScope::REPLICA_SCOPE_NONE).await?.status)
+    }
+
+    /// Returns the latest certified header of `chain` from the aggregator, which also knows that of a
+    /// paused chain. Returns `None` while it issues no checkpoints: a restored one shows the cut
+    /// before the operator has accepted the loss.
+    pub async fn fetch_certified_header(
+        &self,
+        chain: ChainId,
+    ) -> Result<Option<EpochHeader>, ApiError> {
+        let status = self.get_network_status().await?;
+        let is_running = !status.problems.iter().any(NetworkProblem::stops_checkpoints);
+        let mut headers = status.chains.into_iter().map(|status| status.header);
+        Ok(headers.find(|header| is_running && header.chain == chain))
     }
 
     /// As [`Self::get_network_status`], with the reports of the replicas in `scope`.

@@ -88,7 +88,7 @@ impl Client {
     }
 
     /// Includes a closed chain. The registry may be stale, so this only selects what to ask.
-    pub(crate) fn is_chain_paused(&self, chain: ChainId) -> bool {
+    pub fn is_chain_paused(&self, chain: ChainId) -> bool {
         self.get_registry().get_chain(chain).is_some_and(|record| !record.is_active)
     }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
-use buttonwood_messages::health::NetworkProblem;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     ChainId, EpochHeader, EpochTransfers, Hash, Height, RegistryVersion, TransferKind,
@@ -103,11 +102,7 @@ impl Client {
         if let Ok(certificate) = client.get_certificate(chain, None).await {
             return Some(certificate.header.clone());
         }
-        let status = client.get_network_status().await.ok()?;
-        // A restored aggregator shows the cut before the operator has accepted the loss.
-        let is_running = !status.problems.iter().any(NetworkProblem::stops_checkpoints);
-        let mut headers = status.chains.into_iter().map(|status| status.header);
-        headers.find(|header| is_running && header.chain == chain)
+        client.fetch_certified_header(chain).await.ok()?
     }
 
     async fn verify_epochs(

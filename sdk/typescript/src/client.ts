@@ -14,6 +14,7 @@ import { DestinationChecker } from "./destinations.js";
 import {
   ButtonwoodError,
   checkProof,
+  classifyAttemptError,
   readErrorMessage,
   requireSdkError,
   throwAsRetriable,
@@ -458,20 +459,28 @@ export class Client {
   ): Promise<Certificate> {
     checkBigint("height", height ?? 0n);
     // A paused chain would wait for the certificate of an epoch that the aggregator refuses.
-    if (height === undefined && this.registry.isChainPaused(chain)) {
-      const header = await this.#caller.call(
-        (service, signal) => this.#verifier.fetchCertifiedHeader(service, chain, { signal }),
-        options,
-      );
-      if (header && header.height > 0n) height = header.height;
-    }
+    let isStopped = this.registry.isChainPaused(chain);
     return this.#callVerified(
-      (service, signal) => service.getCertificate({ chain, height }, { signal }),
-      (registry, { encoded }) => {
+      async (service, signal) => {
+        const header =
+          height === undefined && isStopped
+            ? await this.#verifier.fetchCertifiedHeader(service, chain, { signal })
+            : undefined;
+        const request = { chain, height: header && header.height > 0n ? header.height : height };
+        const response = await service
+          .getCertificate(request, { signal })
+          .catch((error: unknown) => {
+            // The registry may predate the pause.
+            isStopped ||= classifyAttemptError(error, "the server").code === "CHAIN_STOPPED";
+            throw error;
+          });
+        return { encoded: response.encoded, expectedHeight: request.height };
+      },
+      (registry, { encoded, expectedHeight }) => {
         const certificate = decodeValue(certificateCoder, encoded);
         const { header } = certificate;
         checkProof(
-          header.chain === chain && header.height === (height ?? header.height),
+          header.chain === chain && header.height === (expectedHeight ?? header.height),
           `the certificate is of epoch ${header.height} of chain ${header.chain}`,
         );
         registry.verifyCertificate(certificate);

@@ -95,7 +95,6 @@ test("a stream stops if a key was retired and its last epoch is above the chain"
 
 test("a paused chain has a latest certificate, and its stream checks the cursor", async (context) => {
   await rotateKey("aggregator", "paused.key");
-  await devnet.runCommand("operator", "pause-chain", "1");
   // The chain stops answering this once it has sealed its next epoch.
   const handler = createProxyHandler(devnet, (upstream) => ({
     getCertificate: (request) =>
@@ -103,9 +102,14 @@ test("a paused chain has a latest certificate, and its stream checks the cursor"
         ? refuseCall("CHAIN_STOPPED", true)
         : upstream.getCertificate(request),
   }));
-  const client = await Client.connect({ ...devnet, urls: [await startServer(context, handler)] });
-  const cursor = { chain: 1, previousHash: "00".repeat(32), signal: AbortSignal.timeout(60_000) };
+  const options = { ...devnet, urls: [await startServer(context, handler)] };
+  const earlierClient = await Client.connect(options);
+  await devnet.runCommand("operator", "pause-chain", "1");
+  const client = await Client.connect(options);
   const { height } = (await client.getCertificate(1)).header;
+  assert.equal(earlierClient.registry.isChainPaused(1), false);
+  assert.equal((await earlierClient.getCertificate(1)).header.height, height);
+  const cursor = { chain: 1, previousHash: "00".repeat(32), signal: AbortSignal.timeout(60_000) };
   for (const fromHeight of [height + 1n, height + 100n]) {
     const epochs = client.subscribeDeposits({ ...cursor, fromHeight });
     await assert.rejects(epochs.next(), { code: "HISTORY_CHANGED", retriable: false });

@@ -116,8 +116,11 @@ impl Call<'_> {
     ) -> Result<Arc<Certificate>, ApiError> {
         let height = match height {
             Some(height) => self.confirm_registry().await.map(|()| height)?,
-            // A new chain's first epoch is sealed as soon as it has a sequencer.
-            None => self.read_committed_height().await?.max(Height(1)),
+            None => {
+                // A new chain's first epoch is sealed as soon as it has a sequencer.
+                let height = self.read_committed_height().await?.max(Height(1));
+                self.epochs.wait_until_readable(height).await.map(|()| height)?
+            }
         };
         if height != Height(1) {
             self.check_height(height).await?;

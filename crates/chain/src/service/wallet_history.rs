@@ -202,6 +202,7 @@ impl Call<'_> {
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         self.confirm_recency().await?;
+        let max_count = max_count.max(1) as usize;
         let lookup_count = positions.len().min(MAX_CALL_GAP_LOOKUPS);
         let copied_positions = positions.clone();
         let copy_set = |machine: &mut ChainMachine| {
@@ -212,9 +213,8 @@ impl Call<'_> {
             lookup_count,
             copy_set,
             move |(mut set, height), view| {
-                let (nodes, max_count) = (&ViewedNodes(view), max_count.max(1) as usize);
                 let (items, examined_count) =
-                    list_unclaimed(&mut set, nodes, source, &positions, max_count)
+                    list_unclaimed(&mut set, &ViewedNodes(view), source, &positions, max_count)
                         .map_err(report_read_failure)?;
                 let next =
                     (examined_count < positions.len()).then(|| positions[examined_count - 1]);
@@ -224,19 +224,30 @@ impl Call<'_> {
                 Ok((CursorPage { items, next }, claimed, height))
             },
         );
-        let (page, claimed, latest_height) = filtered.await?;
+        let (mut page, claimed, latest_height) = filtered.await?;
         // To leave a position out is to acknowledge its claim.
         if claimed.is_empty() || self.epochs.wait_until_readable(latest_height).await.is_ok() {
             return Ok(page);
         }
-        // A stopped chain's latest epoch has no certificate, but those of the claims may have.
-        for chunk in claimed.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
+        // A stopped chain's latest epochs have no certificate, so their claims have credited nothing.
+        let certified_height = self.confirm_certified_height().await?;
+        for chunk in claimed.chunks(MAX_READ_LOOKUPS) {
+            let positions = chunk.to_vec();
             let locations = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
-                tables::find_claims(&state.view, source, &chunk)
+                tables::find_claims(&state.view, source, &positions)
             });
-            let heights =
-                locations.await?.into_iter().map(|it| it.map_or(latest_height, |it| it.height));
-            self.epochs.wait_until_readable(heights.max().unwrap_or_default()).await?;
+            for (position, location) in chunk.iter().zip(locations.await?) {
+                match location {
+                    Some(claim) if claim.height > certified_height => page.items.push(*position),
+                    Some(_) => {}
+                    None => self.epochs.wait_until_readable(latest_height).await?,
+                }
+            }
+        }
+        page.items.sort_unstable();
+        if page.items.len() > max_count {
+            page.items.truncate(max_count);
+            page.next = page.items.last().copied();
         }
         Ok(page)
     }

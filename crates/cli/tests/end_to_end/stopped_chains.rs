@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use buttonwood_client::listings::PageRequest;
+use buttonwood_client::listings::{PageRequest, UnclaimedQuery, WalletRole};
 use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
 use buttonwood_deployment::list_replicas;
 use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, NodeId, Operation};
@@ -26,6 +26,12 @@ async fn reads_of_a_paused_chain_name_the_pause_instead_of_timing_out() {
     assert_eq!((*chain, error.code), (CHAIN, ErrorCode::ChainStopped), "{error}");
     let error = client.get_balance_tree(CHAIN, &page).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::ChainStopped, "{error}");
+    let error = client.get_certificate(CHAIN, None).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::ChainStopped, "{error}");
+    let report = network.run("certificate --chain 1 --timeout-seconds 20").expect_json();
+    let certified_header =
+        network.client.get_network_status().await.unwrap().chains.remove(1).header;
+    assert_eq!(report["height"], certified_header.height.0, "{report}");
 
     // The next sequencer inherits the refused epoch, on which the claim policy does not depend.
     let sequencer = network.client.get_replica_status(CHAIN, None).await.unwrap().node;
@@ -55,27 +61,39 @@ async fn a_closed_chain_lists_the_unclaimed_transfers_of_a_wallet_that_has_a_cla
     assert_eq!(transfer["position"], receipt.get_exits()[1].position.to_string());
 }
 
-/// Expected failure. Delete `should_panic` with the fix.
 #[tokio::test]
-#[should_panic(expected = "an uncertified claim makes the listing fail")]
-async fn known_issue_h74_a_closed_chain_lists_unclaimed_transfers_beside_an_uncertified_claim() {
+async fn a_closed_chain_lists_a_transfer_whose_claim_is_uncertified() {
     let network = Network::start().await;
     let Network { client, alice, bob, .. } = &network;
-    let outputs = vec![network.build_output(3, ClaimMode::Manual); 2];
+    let outputs = vec![network.build_output(3, ClaimMode::Manual); 4];
     let receipt = withdraw_unchecked(client, alice, ChainId(0), outputs).await;
+    client.claim_output(&receipt, 1).await.unwrap();
     network.run("operator --deployment . close-chain 1").expect_json();
 
-    // The chain executes the claim in an epoch that is never certified.
+    // The chain executes these claims in epochs that are never certified.
     let client = client.with_retry_policy(RetryPolicy::from_deadline(Duration::from_secs(20)));
-    client.claim_output(&receipt, 0).await.unwrap_err();
-    let listing = format!("unclaimed --chain 1 {} --timeout-seconds 5", bob.get_address());
-    let mut is_uncertified = false;
-    wait_until("the listing has a transfer or names the uncertified epoch", || {
-        let output = network.run(&listing).stdout;
-        is_uncertified = output.contains("of chain 1 is not certified");
-        is_uncertified || output.contains("\"position\"")
-    });
-    assert!(!is_uncertified, "an uncertified claim makes the listing fail");
+    let results = tokio::join!(client.claim_output(&receipt, 0), client.claim_output(&receipt, 2));
+    assert!(results.0.is_err() && results.1.is_err(), "{results:?}");
+    let expected = [0, 2, 3].map(|index| receipt.get_exits()[index].position.to_string());
+    let listing = format!("unclaimed --chain 1 {} --timeout-seconds 20", bob.get_address());
+    let report = network.run(&listing).expect_json();
+    let transfers = report["transfers"].as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(transfers.iter().map(|transfer| &transfer["position"])),
+        expected.each_ref()
+    );
+
+    let (wallet, role) = (bob.get_address(), WalletRole::Recipient);
+    let query = UnclaimedQuery { chain: CHAIN, wallet, role, other_chain: Some(ChainId(0)) };
+    let mut request = PageRequest { size: Some(1), token: None };
+    for position in expected {
+        let page = client.list_unclaimed_transfers(query, &request).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(page.items.iter().map(|item| item.position.to_string())),
+            [position]
+        );
+        request = page.next.unwrap_or_default();
+    }
 }
 
 #[tokio::test]
