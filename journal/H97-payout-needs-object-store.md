@@ -19,10 +19,10 @@ The answer `false` would bring back the overlap that 0d5061c fixed.
 **Not tried.** Bisect for the oldest readable epoch under the present key, and wait until the source has an epoch that is 6 minutes newer. That takes about a minute with the default offload delay, but up to 6 with a short one, and needs a source that certifies epochs meanwhile.
 Or record the time of a key's retirement in the registry, which needs no old certificate but changes a signed format.
 
-**Fix.** The same fallback, with the two runs excluding each other on the chain. The run that falls back executes a *single-row marker*, and then fails while an expiry marker from before that is open.
-Every other run reads the single-row marker in its look-up, and again after each of its expiry markers. Each writes before it reads, so one sees the other. After the marker, all runs of that payout send single rows.
+**Fix.** The same fallback, with the two runs excluding each other on the chain. The run that falls back executes a [size marker](L30-payout-continues-across-recovery.md#runs-that-saw-different-quotas) for one row, and then fails while an expiry marker from before that is open.
+Every other run reads the size markers after each of its expiry markers. Each writes before it reads, so one sees the other. After the marker, all runs of that payout send single rows.
 
-**Cost.** Such a payout starts 5 s later, and takes one epoch for each row of a batch. Its dry run reports `unknown`. Every run makes one more call every 2 minutes. A run of whole batches that meets the marker exits 4, and its repeat continues once its signings have expired.
+**Cost.** Such a payout starts 5 s later, and takes one epoch for each row of a batch. Its dry run reports `unknown`.
 
 **Not covered.** A payout that was interrupted under 6 minutes ago waits for the store or for that time. Receipts in the store need the store, as for any call.
 

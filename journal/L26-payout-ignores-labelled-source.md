@@ -45,3 +45,5 @@ Accepting a column whose cells are all equal was rejected: `EUR` in every row st
 **Not covered.** A user who declares the payer's column ignorable, or writes the payer in a memo or a title row. Allocation files are unchanged: they have no payer and no default.
 
 **Tests.** `an_unknown_column_is_refused_whatever_its_name_and_cells` has the inputs of both former expected failures. `a_file_with_an_unknown_column_is_paid_only_if_that_column_is_ignored` runs the command. The tests of the deleted heuristics are gone.
+
+`variants` wrote 60 forms of a payout file and 59 of an allocation file. None was misread: 47 and 29 gave the same result, and the others were refused with their cause. A file for two payers was refused in every form that kept its payers.

@@ -48,7 +48,19 @@ A run also sends no new signing once its marker's receipt has shown that change.
 **Cost.** The registry does not tell a recovery from a rotation, so `unpaid` is also withheld for 6 minutes after a rotation, and while the source has been paused since one. Once the key has changed, each look-up reads a logarithmic number of certificates.
 A new payout makes one more call. Release 0.2.0 ignores the markers.
 
+## Runs that saw different quotas
+
+A pending part overlaps another only if one run signed more rows at an offset than another has executed there. So a payout now has one part size at a time. A run that splits batches executes a *size marker* before its first expiry marker.
+After each expiry marker, a run adopts the smallest marked size, and fails while an expiry marker from before that size marker is open.
+
+**Cost.** One more self-transfer under a small quota, and up to three more calls every 2 minutes. A raised quota no longer enlarges a started payout's parts. After the quota is lowered below a batch, a started payout exits 4 for up to 5 minutes.
+
+**Tests.** `a_run_under_a_raised_quota_keeps_the_part_size_of_a_pending_run` and `a_run_under_a_lowered_quota_sends_no_row_while_a_larger_part_is_pending`.
+
 ## What stays open
+
+**A run within 6 minutes of a key change, and then a recovery.** Its single rows have no size marker, so they can overlap the pending part of a run from outside those minutes. A marker would close that for a rotation, but each rotation would then
+stop a running payout under a small quota for 5 minutes, and leave it at single rows. It would not help after two recoveries, which void the markers. Release 0.2.0 executes and reads no marker either.
 
 **Another name, after a kill or with an empty wallet.** The recovery has voided the guards, and the pending row is the payout's only operation on the chain. Its id is a hash of the name, which the other run does not know, so it looks like any other withdrawal of that wallet.
 Its run cannot add a marker: it is dead, or has no base unit to send. A marker cannot be part of the row's operation, since a withdrawal has no output to its own chain. Ids without the name would pay every unfinished payout of 0.1.0 and 0.2.0 again.

@@ -5,9 +5,8 @@
 //! the payout and that period. So a look-up on any machine can tell that no signing is still valid.
 //!
 //! After a recovery, a pending part overlaps another run's pending part of a larger size. So a run
-//! that sends single rows because it cannot read the key's age first executes the *single-row
-//! marker*, and then reads the expiry markers. Every other run executes its expiry marker, and then
-//! reads the single-row marker. At least one of two runs thus sees the other, and sends no row.
+//! that splits batches first executes a *size marker*. After each expiry marker, every run adopts
+//! the smallest marked size, and fails while an expiry marker from before that size is open.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -22,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::Payout;
-use super::plan::Batch;
+use super::plan::{Batch, MAX_BATCH_ROWS};
 use crate::failure::Failure;
 use crate::{Client, DEFAULT_OPERATION_LIFETIME};
 
@@ -36,8 +35,21 @@ const LOOKAHEAD_PERIOD_COUNT: u64 = 30;
 /// operation is certified, which is taken to be within a minute of that epoch's timestamp.
 const UNMARKED_SIGNING_LIFETIME_MS: u64 = DEFAULT_OPERATION_LIFETIME.as_millis() as u64 + 60_000;
 
-/// By period, the result of a run's one submission of that marker.
-pub(super) type MarkerResults = Mutex<BTreeMap<u64, Arc<OnceCell<Result<(), ApiError>>>>>;
+/// The markers of one run.
+pub(super) struct RunMarkers {
+    /// The size of this run's parts, if it needs a size marker.
+    part_size: Option<usize>,
+    /// By period, the result of the run's one call of [`Payout::execute_markers`].
+    results: Mutex<BTreeMap<u64, Arc<MarkerResult>>>,
+}
+
+type MarkerResult = OnceCell<Result<usize, ApiError>>;
+
+impl RunMarkers {
+    pub fn new(part_size: Option<usize>) -> Self {
+        Self { part_size, results: Mutex::default() }
+    }
+}
 
 /// Returns the periods of the signings that an epoch with `timestamp_ms` can execute.
 fn list_open_periods(timestamp_ms: u64) -> RangeInclusive<u64> {
@@ -46,12 +58,12 @@ fn list_open_periods(timestamp_ms: u64) -> RangeInclusive<u64> {
 }
 
 impl Payout {
-    /// Signs `part` anew, and returns once the marker of that signing has executed.
+    /// Signs `part` anew, and returns once the marker of that signing has executed. It
+    /// shortens `part` to the marked size.
     pub(super) async fn sign_part(
         &self,
-        part: &Batch,
-        max_part_rows: usize,
-        markers: &MarkerResults,
+        part: &mut Batch,
+        markers: &RunMarkers,
     ) -> Result<SignedOperation, ApiError> {
         let (Self { client, plan, .. }, transfer_id) = (self, part.transfer_id);
         let default_ms = client.compute_valid_until_ms(ROW_LIFETIME).await?;
@@ -59,19 +71,11 @@ impl Payout {
         let valid_until_ms =
             client.signing_times.lock().choose_next_ms(transfer_id, default_ms).min(max_ms);
         let period = valid_until_ms / PERIOD_MS;
-        // After a conflict, a concurrent run has recorded it with another token.
-        let submit_marker = || async {
-            let marker = plan.build_expiry_marker(period, plan.payments[part.range.start].token);
-            Box::pin(self.submit_guards(vec![marker])).await?;
-            if max_part_rows > 1 && Box::pin(self.find_single_row_marker()).await?.is_some() {
-                let message =
-                    "a concurrent run has limited this payout to one row in each operation";
-                return Err(ApiError::new(ErrorCode::Unavailable, message));
-            }
-            Ok(())
-        };
-        let result = markers.lock().entry(period).or_default().clone();
-        result.get_or_init(submit_marker).await.clone()?;
+        let token = plan.payments[part.range.start].token;
+        let execute_markers = || Box::pin(self.execute_markers(period, markers.part_size, token));
+        let result = markers.results.lock().entry(period).or_default().clone();
+        let max_row_count = result.get_or_init(execute_markers).await.clone()?;
+        part.range.end = part.range.end.min(part.range.start + max_row_count);
         let (chain, action) = (plan.source, plan.build_action(part));
         let operation = Operation { chain, transfer_id, valid_until_ms, action };
         Ok(self.wallet.sign_operation(client.get_network_id(), operation))
@@ -95,29 +99,45 @@ impl Payout {
         })
     }
 
-    /// Returns the height of the epoch that has executed the single-row marker.
-    pub(super) async fn find_single_row_marker(&self) -> Result<Option<Height>, ApiError> {
-        let (id, _) = self.plan.build_single_row_marker(self.plan.payments[0].token);
-        let items = self
-            .client
-            .prove_operations(self.plan.source, self.wallet.get_address(), &[id])
-            .await?;
-        Ok(items[0].map(|item| item.height))
+    /// Returns the smallest marked size, and the height of its marker.
+    pub(super) async fn find_size_marker(&self) -> Result<Option<(usize, Height)>, ApiError> {
+        let (plan, sizes) = (&self.plan, 1..MAX_BATCH_ROWS);
+        let ids = sizes.clone().map(|size| plan.build_size_marker(size, plan.payments[0].token).0);
+        let (ids, sender) = (Vec::from_iter(ids), self.wallet.get_address());
+        let items = self.client.prove_operations(plan.source, sender, &ids).await?;
+        Ok(sizes.zip(items).find_map(|(size, item)| Some((size, item?.height))))
     }
 
-    /// Fails while a signing of a run that has not seen the marker can execute.
-    pub(super) async fn execute_single_row_marker(&self, token: TokenId) -> Result<(), ApiError> {
-        // After a conflict, a concurrent run has recorded it with another token.
-        self.submit_guards(vec![self.plan.build_single_row_marker(token)]).await?;
-        let marker_height = self.find_single_row_marker().await?;
+    /// Executes the markers for signings that expire in `period`, and returns their most rows.
+    async fn execute_markers(
+        &self,
+        period: u64,
+        part_size: Option<usize>,
+        token: TokenId,
+    ) -> Result<usize, ApiError> {
+        let plan = &self.plan;
+        let size_marker = part_size.map(|size| plan.build_size_marker(size, token));
+        for marker in size_marker.into_iter().chain([plan.build_expiry_marker(period, token)]) {
+            // After a conflict, a concurrent run has recorded it with another token.
+            self.submit_guards(vec![marker]).await?;
+        }
+        if plan.batches.len() == plan.payments.len() {
+            return Ok(1);
+        }
+        let Some((size, height)) = self.find_size_marker().await? else {
+            return Ok(MAX_BATCH_ROWS);
+        };
         let ids =
             self.list_open_marker_ids(self.fetch_source_header(&self.client).await?.timestamp_ms);
         let items =
-            self.client.prove_operations(self.plan.source, self.wallet.get_address(), &ids).await?;
-        if marker_height.is_some_and(|height| items.iter().flatten().all(|it| it.height > height)) {
-            return Ok(());
+            self.client.prove_operations(plan.source, self.wallet.get_address(), &ids).await?;
+        if items.iter().flatten().all(|item| item.height > height) {
+            return Ok(size);
         }
-        let message = "another run's operations with several rows can execute for up to 5 minutes";
+        let message = format!(
+            "the rows in each operation are now limited to {size}, and an earlier run's larger \
+             operations can execute for up to 5 minutes"
+        );
         Err(ApiError::new(ErrorCode::Unavailable, message))
     }
 

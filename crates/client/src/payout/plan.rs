@@ -177,9 +177,9 @@ impl Plan {
         (TransferId(id), Action::Transfer { recipient: self.sender, token, amount: Amount(1) })
     }
 
-    /// Returns the self-transfer after which every run of this payout sends one row in each operation.
-    pub fn build_single_row_marker(&self, token: TokenId) -> Guard {
-        let id = hash_parts("single-row-marker-id", self.name.as_str(), &self.digest, 0);
+    /// Returns the self-transfer after which no run of this payout signs a part of over `row_count` rows.
+    pub fn build_size_marker(&self, row_count: usize, token: TokenId) -> Guard {
+        let id = hash_parts("size-marker-id", self.name.as_str(), &self.digest, row_count);
         (TransferId(id), Action::Transfer { recipient: self.sender, token, amount: Amount(1) })
     }
 

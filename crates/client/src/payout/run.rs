@@ -35,7 +35,7 @@ pub struct PayoutRun<'a> {
     /// 1 if an unknown part may still execute. The run then uses every part's id in order, so it
     /// conflicts with that part wherever it starts.
     max_part_rows: usize,
-    /// Other runs may choose larger parts, unless the single-row marker stops them.
+    /// Other runs may choose larger parts, unless a size marker stops them.
     needs_single_row_marker: bool,
 }
 
@@ -92,13 +92,9 @@ impl Payout {
         let key_recency = self.is_key_recent(key_version).await;
         let may_have_void_markers = !matches!(key_recency, Ok(false));
         let may_have_orphaned_parts = may_have_void_markers && self.may_have_split_batches();
-        let has_single_row_marker =
-            key_version != RegistryVersion(0) && self.find_single_row_marker().await?.is_some();
-        let new_marker_cause =
-            key_recency.err().filter(|_| may_have_orphaned_parts && !has_single_row_marker);
-        let needs_single_row_marker = has_single_row_marker || new_marker_cause.is_some();
-        let max_part_rows =
-            if may_have_orphaned_parts || has_single_row_marker { 1 } else { MAX_BATCH_ROWS };
+        let max_part_rows = if may_have_orphaned_parts { 1 } else { MAX_BATCH_ROWS };
+        let read_error = key_recency.err().filter(|_| may_have_orphaned_parts);
+        let needs_single_row_marker = read_error.is_some();
         // So does this, because a payout's own recovery markers follow one of its rows.
         let marker_conflict = self.find_marker_conflict().await?;
         let guard_result = self.check_name().await;
@@ -140,7 +136,8 @@ impl Payout {
         }
         // The pending parts may be of release 0.2.0, which has no expiry marker to wait for.
         if let Some(error) =
-            new_marker_cause.filter(|_| may_execute && paid_row_count < self.plan.payments.len())
+            read_error.filter(|_| may_execute && paid_row_count < self.plan.payments.len())
+            && !matches!(self.find_size_marker().await?, Some((1, _)))
         {
             return Err(error.into());
         }
@@ -362,14 +359,17 @@ impl PayoutRun<'_> {
         deferred: BTreeSet<ChainId>,
         sent_parts: Option<mpsc::UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        let limits = (self.key_version, self.max_part_rows);
-        self.payout.submit_unpaid_batches(limits, &deferred, sent_parts.clone()).await?;
+        let (limits, needs_marker) =
+            ((self.key_version, self.max_part_rows), self.needs_single_row_marker);
+        self.payout
+            .submit_unpaid_batches(limits, needs_marker, &deferred, sent_parts.clone())
+            .await?;
         if deferred.is_empty() {
             return Ok(());
         }
         let refusals = self.record_refusals(&self.payout.client).await;
         self.payout
-            .submit_unpaid_batches(limits, &list_destinations(&refusals), sent_parts)
+            .submit_unpaid_batches(limits, needs_marker, &list_destinations(&refusals), sent_parts)
             .await?;
         check_refusals(refusals.values())
     }
@@ -415,7 +415,7 @@ impl PayoutRun<'_> {
                 // A concurrent run may pay any row, so the look-up no longer holds.
                 outcomes.set_unpaid_status(0..plan.payments.len(), PaymentStatus::Unknown);
                 result?;
-                Box::pin(self.check_concurrent_runs(token)).await.map_err(mark_undecided)?;
+                Box::pin(self.check_recovery_markers()).await.map_err(mark_undecided)?;
                 Ok(deferred)
             }
         }
@@ -434,16 +434,13 @@ impl PayoutRun<'_> {
         }
     }
 
-    /// Follows the guards, and fails if a run that they do not exclude could pay a row again.
-    async fn check_concurrent_runs(&self, held_token: TokenId) -> Result<(), ApiError> {
-        // The counterpart of `replace_guards`. Only a look-up can tell whose markers they are.
+    /// Follows the guards, as the counterpart of `replace_guards`.
+    async fn check_recovery_markers(&self) -> Result<(), ApiError> {
+        // Only a look-up can tell whose markers they are.
         if self.paid_row_count == 0 && self.payout.find_marker_conflict().await?.is_some() {
             let message = "a concurrent run has resumed a payout with this name or these rows";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
-        match self.needs_single_row_marker {
-            true => self.payout.execute_single_row_marker(held_token).await,
-            false => Ok(()),
-        }
+        Ok(())
     }
 }

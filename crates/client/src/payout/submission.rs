@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::task::coop::unconstrained;
 
 use super::Payout;
-use super::expiry_markers::MarkerResults;
+use super::expiry_markers::RunMarkers;
 use super::plan::{Batch, MAX_BATCH_ROWS};
 
 const MAX_SUBMITTED_ROWS: usize = 10_000;
@@ -67,6 +67,7 @@ impl Payout {
     pub(super) async fn submit_unpaid_batches(
         &self,
         (key_version, max_part_rows): (RegistryVersion, usize),
+        needs_single_row_marker: bool,
         skipped_destinations: &BTreeSet<ChainId>,
         sent_parts: Option<UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
@@ -74,7 +75,9 @@ impl Payout {
         let (batches, exit_limit) =
             (&self.plan.batches, compute_exit_limit(quota.unwrap_or_default()));
         let (first_error, sent_parts) = (&Mutex::new(None), &sent_parts);
-        let markers = &MarkerResults::default();
+        let part_size = if needs_single_row_marker { 1 } else { exit_limit };
+        let splits_batch = batches.iter().any(|batch| batch.range.len() > part_size);
+        let markers = &RunMarkers::new(splits_batch.then_some(part_size));
         let submit_batch = |index: usize| async move {
             let batch = &batches[index];
             while let Some(offsets) = self.outcomes.find_unpaid_offsets(batch)
@@ -83,13 +86,7 @@ impl Payout {
             {
                 let max_row_count = exit_limit.min(max_part_rows).min(offsets.len());
                 match self
-                    .submit_part(
-                        batch,
-                        offsets.start,
-                        max_row_count,
-                        markers,
-                        (key_version, max_part_rows),
-                    )
+                    .submit_part(batch, offsets.start, max_row_count, markers, key_version)
                     .await
                 {
                     Ok(part) => {
@@ -125,14 +122,14 @@ impl Payout {
         batch: &Batch,
         offset: usize,
         max_row_count: usize,
-        markers: &MarkerResults,
-        (key_version, max_part_rows): (RegistryVersion, usize),
+        markers: &RunMarkers,
+        key_version: RegistryVersion,
     ) -> Result<Batch, ApiError> {
-        let part = batch.build_part(offset, max_row_count);
+        let mut part = batch.build_part(offset, max_row_count);
         let mut is_first_signing = true;
         let result = loop {
             let submission = async {
-                let signed = self.sign_part(&part, max_part_rows, markers).await?;
+                let signed = self.sign_part(&mut part, markers).await?;
                 // The marker's receipt may have shown a recovery, which can void the earlier parts.
                 if self.get_key_version() != key_version {
                     return Err(ApiError::new(

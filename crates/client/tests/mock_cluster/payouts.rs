@@ -334,10 +334,10 @@ async fn a_run_without_old_certificates_sends_no_row_while_a_whole_batch_is_pend
     certify_after(&server, Duration::ZERO, guards_and_marker);
     let later_payout = build_payout_without_old_certificates(&server).await;
     check_retriable_error(later_payout.look_up().await.map(drop), "injected");
-    check_retriable_error(run.pay().await, "several rows");
+    check_retriable_error(run.pay().await, "larger operations");
     server.lock_state().rewrite = None;
     let payout = build_named_payout(&server.connect().await, "june");
-    check_retriable_error(payout.look_up().await.unwrap().pay().await, "several rows");
+    check_retriable_error(payout.look_up().await.unwrap().pay().await, "larger operations");
     assert_eq!(take_row_signings(&server), []);
 
     certify_after(&server, 7 * MINUTE, Vec::new());
@@ -355,8 +355,47 @@ async fn no_whole_batch_is_sent_after_a_run_without_old_certificates() {
     let degraded = build_payout_without_old_certificates(&server).await;
     degraded.look_up().await.unwrap().pay().await.unwrap();
     take_row_signings(&server);
-    check_retriable_error(healthy_run.pay().await, "one row in each operation");
+    healthy_run.pay().await.unwrap();
+    assert_eq!(list_signed_row_counts(&server), [1, 1, 1]);
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+}
+
+fn list_signed_row_counts(server: &MockServer) -> Vec<usize> {
+    take_row_signings(server).iter().map(|signed| signed.operation.get_outputs().len()).collect()
+}
+
+/// Returns what a run of "june" under `quota` executes before its first row.
+async fn record_guards_and_markers(quota: Quota) -> Vec<SignedOperation> {
+    let mut operations = record_submitted_operations(quota).await;
+    operations.retain(|signed| signed.operation.get_outputs().is_empty());
+    operations
+}
+
+#[tokio::test]
+async fn a_run_under_a_raised_quota_keeps_the_part_size_of_a_pending_run() {
+    let server = MockServer::start().await;
+    let quota = Quota { exits_per_second: 2, burst_seconds: 1 };
+    for operation in record_guards_and_markers(quota).await {
+        certify_after(&server, Duration::ZERO, vec![operation]);
+    }
+    let payout = build_named_payout(&server.connect().await, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    assert_eq!(list_signed_row_counts(&server), [2, 1]);
+}
+
+#[tokio::test]
+async fn a_run_under_a_lowered_quota_sends_no_row_while_a_larger_part_is_pending() {
+    let server = MockServer::start().await;
+    certify_after(&server, Duration::ZERO, record_guards_and_markers(Quota::default()).await);
+    set_quota(&server, Quota { exits_per_second: 2, burst_seconds: 1 });
+    let payout = build_named_payout(&server.connect().await, "june");
+    check_retriable_error(payout.look_up().await.unwrap().pay().await, "larger operations");
     assert_eq!(take_row_signings(&server), []);
+
+    certify_after(&server, 5 * MINUTE, Vec::new());
+    let payout = build_named_payout(&server.connect().await, "june");
+    payout.look_up().await.unwrap().pay().await.unwrap();
+    assert_eq!(list_signed_row_counts(&server), [2, 1]);
 }
 
 #[tokio::test]
@@ -381,23 +420,24 @@ async fn a_new_payout_stops_if_recovery_markers_execute_after_its_look_up() {
 
 // The `known_issue_*` tests are expected failures. Delete `should_panic` with the fix.
 
-/// Returns the row signings that the payout "june" sends under `quota` to a network that is lost.
-async fn record_row_signings(quota: Quota) -> Vec<SignedOperation> {
+/// Returns the signings that the payout "june" sends under `quota` to a network that is lost.
+async fn record_submitted_operations(quota: Quota) -> Vec<SignedOperation> {
     let server = MockServer::start().await;
     set_quota(&server, quota);
     let payout = build_named_payout(&server.connect().await, "june");
     payout.look_up().await.unwrap().pay().await.unwrap();
-    take_row_signings(&server)
+    take_submitted_operations(&server)
 }
 
 /// Returns a recovered network, and a valid signing of the second row of "june" from before that.
 async fn recover_with_pending_row() -> (MockServer, Client, SignedOperation) {
-    let signings = record_row_signings(Quota { exits_per_second: 1, burst_seconds: 1 }).await;
+    let mut signings =
+        record_submitted_operations(Quota { exits_per_second: 1, burst_seconds: 1 }).await;
     let server = MockServer::start().await;
     server.lock_chains().network.rotate_aggregator_key();
     certify_after(&server, Duration::ZERO, Vec::new());
     let client = server.connect().await;
-    (server, client, signings[1].clone())
+    (server, client, signings.swap_remove(signings.len() - 2))
 }
 
 /// Pays the rows of "june" under another name, unless that is refused.
@@ -463,9 +503,18 @@ async fn known_issue_l30_a_run_with_an_empty_wallet_excludes_other_names() {
 
 #[tokio::test]
 #[should_panic(expected = "paid the amounts [1, 2, 3, 2]")]
-async fn known_issue_l30_pending_runs_that_saw_different_quotas_do_not_overlap() {
-    let (server, client, pending_row) = recover_with_pending_row().await;
-    let pending_batch = record_row_signings(Quota::default()).await.remove(0);
+async fn known_issue_l30_pending_runs_from_before_and_after_a_key_change_do_not_overlap() {
+    let mut operations = record_submitted_operations(Quota::default()).await;
+    let (lost, pending_batch) = (MockServer::start().await, operations.pop().unwrap());
+    set_quota(&lost, Quota { exits_per_second: 1, burst_seconds: 1 });
+    set_quota(&lost, Quota::default());
+    lost.lock_chains().network.rotate_aggregator_key();
+    // The mock serves no receipt under a retired key, so the earlier run's guards follow the rotation.
+    certify_after(&lost, Duration::ZERO, operations);
+    build_named_payout(&lost.connect().await, "june").look_up().await.unwrap().pay().await.unwrap();
+    let pending_row = take_row_signings(&lost).remove(1);
+
+    let (server, client, _) = recover_with_pending_row().await;
     client.submit(pending_batch).await.unwrap();
     // A fix may refuse it.
     client.submit(pending_row).await.ok();
