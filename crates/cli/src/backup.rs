@@ -134,7 +134,7 @@ fn describe_backup(directory: &Path, report: NetworkBackupReport) -> Result<Valu
         false => (FailureClass::Incomplete, "BACKUP_INCOMPLETE"),
     };
     let message = format!(
-        "the backup cannot restore {} of the chains; it restores the others",
+        "the backup cannot fully restore {} of the chains; it restores the others",
         failures.len()
     );
     Err(Failure::new(class, code, message).with_partial_report(report))

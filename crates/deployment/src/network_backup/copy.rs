@@ -14,7 +14,7 @@ use buttonwood_aggregator::Cut;
 use buttonwood_messages::aggregator::GetNetworkStatus;
 use buttonwood_messages::health::NetworkProblem;
 use buttonwood_node::AggregatorClient;
-use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, Registry, list_replicas};
+use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, REPLICA_COUNT, Registry, list_replicas};
 use buttonwood_replication::{ReplicaStatus, Role};
 use buttonwood_runtime::LockedFile;
 use buttonwood_storage::DirectoryIdentity;
@@ -45,6 +45,8 @@ const MAX_CONCURRENT_STATUS_QUERIES: usize = 64;
 const MAX_ATTEMPTS: usize = 3;
 /// Lets a replica repair the damage that has ended its stream.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const UNCONFIRMED_CAUSE: &str = "fewer than two of its replicas answered as a leader or follower, \
+    so its copy holds the cut's certified epochs but may lack later committed operations";
 
 struct BackupRun {
     deployment: Deployment,
@@ -60,6 +62,8 @@ struct BackupRun {
     status_slots: Semaphore,
     /// The cut waits for these chains' snapshots.
     pending_chains: Mutex<BTreeSet<GroupId>>,
+    /// No majority has shown where the latest copy of these groups must end.
+    unconfirmed_groups: Mutex<BTreeSet<GroupId>>,
     is_cut_fixed: SetOnce<()>,
     cut: SetOnce<Cut>,
 }
@@ -105,6 +109,7 @@ impl Deployment {
             snapshot_slots: Semaphore::new(MAX_CONCURRENT_SNAPSHOTS),
             status_slots: Semaphore::new(MAX_CONCURRENT_STATUS_QUERIES),
             pending_chains: Mutex::new(chains.iter().copied().map(GroupId::Chain).collect()),
+            unconfirmed_groups: Mutex::default(),
             is_cut_fixed: SetOnce::new(),
             cut: SetOnce::new(),
         };
@@ -140,6 +145,23 @@ async fn try_replicas<T>(
     attempt(MAX_ATTEMPTS - 1).await
 }
 
+/// Returns a log index at or above each entry that the group had acknowledged before `replicas` were
+/// queried. That takes a majority, because one replica cannot tell that it is behind.
+fn find_commit_bound(replicas: &[(NodeId, ReplicaStatus)]) -> Option<u64> {
+    let is_voter = |status: &&ReplicaStatus| {
+        matches!(status.role, Role::Leader { .. } | Role::Follower { .. })
+    };
+    let voters = Vec::from_iter(replicas.iter().map(|(_, status)| status).filter(is_voter));
+    if voters.len() <= usize::from(REPLICA_COUNT / 2) {
+        return None;
+    }
+    let term = voters.iter().map(|status| status.term).max()?;
+    match voters.iter().find(|status| status.role == Role::Leader { term }) {
+        Some(leader) => leader.applied_index,
+        None => voters.iter().filter_map(|status| status.last_log_index).max(),
+    }
+}
+
 impl BackupRun {
     async fn copy_groups(&self, chains: BTreeSet<ChainId>) -> Result<BackupManifest, BackupError> {
         let copies = chains.iter().map(async |&chain| match self.copy_chain(chain).await {
@@ -160,6 +182,10 @@ impl BackupRun {
             reused_bytes: self.reused_bytes.lock().values().sum(),
         };
         for (chain, result) in results {
+            // The file stays, because its replica may be the last one.
+            if self.unconfirmed_groups.lock().contains(&GroupId::Chain(chain)) {
+                manifest.failures.insert(chain, UNCONFIRMED_CAUSE.to_owned());
+            }
             match result {
                 Ok(hash) => _ = manifest.file_hashes.insert(GroupId::Chain(chain), hash),
                 Err(error) => _ = manifest.failures.insert(chain, error.to_string()),
@@ -270,10 +296,8 @@ impl BackupRun {
                 self.pending_chains.lock().remove(&group);
             }
             if is_idle && end.is_none() && may_end() {
-                let replicas =
-                    self.query_replicas(group).await.map_err(|error| error.to_string())?;
-                let index = replicas.iter().filter_map(|(_, status)| status.applied_index).max();
-                end = Some((index.unwrap_or(0), Instant::now() + self.timeout));
+                let index = self.find_end_index(group).await.map_err(|error| error.to_string())?;
+                end = Some((index, Instant::now() + self.timeout));
             }
             match end {
                 Some((index, deadline)) if is_idle && Instant::now() > deadline => {
@@ -289,6 +313,29 @@ impl BackupRun {
         self.reused_bytes.lock().insert(group, copy.reused_bytes);
         let (endpoint, base_directory) = (&self.endpoint, self.base_directory.as_deref());
         Ok(ObjectSource::Replica { endpoint, replica, base_directory })
+    }
+
+    /// Returns the log index that a copy of `group` must reach, and updates `unconfirmed_groups`.
+    async fn find_end_index(&self, group: GroupId) -> Result<u64, DeploymentError> {
+        let mut applied_index = 0;
+        for attempt in 0..MAX_ATTEMPTS {
+            if attempt > 0 {
+                sleep(RETRY_INTERVAL).await;
+            }
+            let replicas = self.query_replicas(group).await?;
+            let indexes = replicas.iter().filter_map(|(_, status)| status.applied_index);
+            applied_index = indexes.fold(applied_index, u64::max);
+            // The aggregator's copy is checked against its leader's checkpoint instead.
+            if group == GroupId::Aggregator {
+                return Ok(applied_index);
+            }
+            if let Some(index) = find_commit_bound(&replicas) {
+                self.unconfirmed_groups.lock().remove(&group);
+                return Ok(index.max(applied_index));
+            }
+        }
+        self.unconfirmed_groups.lock().insert(group);
+        Ok(applied_index)
     }
 
     /// Returns an empty base if the earlier backup lacks the group, or one of its files is damaged.

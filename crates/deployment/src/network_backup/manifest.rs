@@ -39,7 +39,7 @@ pub(super) struct BackupManifest {
     pub genesis: Genesis,
     pub cut: Checkpoint,
     pub file_hashes: BTreeMap<GroupId, Hash>,
-    /// The chains that could not be copied, with the cause.
+    /// The chains that could not be copied, or whose copy may lack committed entries, with the cause.
     pub failures: BTreeMap<ChainId, String>,
     pub reused_bytes: u64,
 }

@@ -530,6 +530,24 @@ async fn the_cut_of_an_idle_network_follows_the_start_of_its_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_is_incomplete_if_it_reaches_only_one_replica_of_a_chain() {
+    let network = Network::start().await;
+    let replicas = Vec::from_iter(list_replicas(DESTINATION));
+    // The replica that remains then holds the cut's header.
+    network.run_operator("pause-chain 1").expect_json();
+    network.cluster.kill_node(replicas[2]).unwrap();
+    network.run(&format!("{BACK_UP} complete")).expect_json();
+    network.cluster.kill_node(replicas[1]).unwrap();
+    let outcome = network.run(&format!("{BACK_UP} backup"));
+    let report = outcome.expect_error(8, "BACKUP_INCOMPLETE", "1 of the chains");
+    let cause = report["failed_chains"][0]["cause"].as_str().unwrap();
+    assert!(cause.contains("may lack later committed operations"), "{report}");
+    network.kill_all_nodes();
+    network.lose_disks([AGGREGATOR, SOURCE, DESTINATION].into_iter().flat_map(list_replicas));
+    assert_eq!(network.run(&format!("{RESTORE} backup")).expect_json()["restored_count"], 9);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_fails_if_it_reaches_only_one_aggregator_replica() {
     let network = Network::start().await;
     network.withdraw_manually(1).await;
