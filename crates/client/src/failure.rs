@@ -83,8 +83,10 @@ pub(crate) fn check_match(is_match: bool, subject: &str) -> Result<(), Failure> 
 impl From<proto::Error> for Failure {
     fn from(mut error: proto::Error) -> Self {
         let address = std::mem::take(&mut error.sequencer_address);
-        let sequencer_address = Some(address).filter(|address| !address.is_empty());
-        Self { sequencer_address, ..Self::from_error(error.into()) }
+        let failure = Self::from_error(error.into());
+        // With another code, a gateway of release 0.2.0 passes on the address of any chain that it has called.
+        let is_redirect = failure.error.code == ErrorCode::NotSequencer && !address.is_empty();
+        Self { sequencer_address: is_redirect.then_some(address), ..failure }
     }
 }
 

@@ -119,7 +119,23 @@ impl Gateway {
             return Err(ApiError::new(ErrorCode::NotFound, message).into());
         }
         let request = ClientRequest { client, request: call.into() };
+        let is_claim_read = matches!(
+            request.request,
+            ChainRequest::GetExitStatus(_)
+                | ChainRequest::GetClaim(_)
+                | ChainRequest::ProveCredits(_)
+        );
         let reply = self.backend.call_chain(chain, replica_index, request).await;
+        let reply = reply.map_err(|error| {
+            let is_misrouted = error.code == ErrorCode::WrongChain && self.is_replica();
+            if !is_claim_read || error.is_retriable() || is_misrouted {
+                return error;
+            }
+            // No honest destination refuses these reads for good. Its final error would pass for
+            // the result of a withdrawal that the source has executed.
+            let message = format!("chain {chain} did not give a claim's status: {error}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        });
         let reply =
             reply.inspect_err(|error| self.chain_errors.add_count(error.code.get_name(), 1));
         let reply = reply.map_err(|error| self.describe_error(chain, error))?;
@@ -145,8 +161,15 @@ impl Gateway {
         }
     }
 
-    /// Adds the sequencer's public address to an error of `chain` that names the sequencer.
-    pub fn describe_error(&self, chain: ChainId, error: ApiError) -> proto::Error {
+    /// Returns whether this server is a chain's replica, which calls only itself.
+    fn is_replica(&self) -> bool {
+        self.backend.get_hub_context().is_none()
+    }
+
+    /// Adds the sequencer's public address to a follower's own `NOT_SEQUENCER`. A gateway passes on no
+    /// redirect, because the client would follow it for the chain of its call, which need not be `chain`.
+    pub fn describe_error(&self, chain: ChainId, mut error: ApiError) -> proto::Error {
+        error.sequencer.take_if(|_| error.code != ErrorCode::NotSequencer || !self.is_replica());
         let group = GroupId::Chain(chain);
         let sequencer = error.sequencer.map(|index| NodeId::Replica { group, index });
         let address = sequencer.and_then(|node| self.backend.get_public_address(node));

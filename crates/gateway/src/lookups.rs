@@ -38,6 +38,13 @@ impl Gateway {
         let list_senders = |source: ChainId, after| async move {
             let call = ListSenders { transfer_id, after, max_count };
             let senders = self.call_chain(client, source, max_count as usize / 8, call).await?;
+            // For height 0 or a repeated cursor, a client discards the page with the other chains' matches.
+            let mut cursors = senders.items.iter().map(|(sender, _)| *sender).chain(senders.next);
+            if cursors.any(|cursor| Some(cursor) <= after)
+                || senders.items.iter().any(|(_, height)| height.0 == 0)
+            {
+                return Err(refuse_reply(source));
+            }
             let describe_match =
                 |(sender, height): (Address, Height)| (sender, (source, sender, height));
             let items = senders.items.into_iter().map(describe_match).collect();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use buttonwood_api::proto::ReplicaScope;
 use buttonwood_api::{NetworkHealth, ReplicaReports};
 use buttonwood_messages::chain::{ChainReply, ClientId, ClientRequest, GetReplicaStatus};
-use buttonwood_protocol::{ChainId, REPLICA_COUNT};
+use buttonwood_protocol::{ChainId, GroupId, REPLICA_COUNT, list_replicas};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -66,7 +66,12 @@ async fn fetch_reports(backend: &dyn Backend, chain: ChainId) -> ReplicaReports 
     let fetch_report = |index| async move {
         let request = ClientRequest { client: ClientId(0), request: GetReplicaStatus.into() };
         match timeout(REPLICA_TIMEOUT, backend.call_chain(chain, Some(index), request)).await {
-            Ok(Ok(ChainReply::GetReplicaStatus(status))) => Ok(status),
+            // A client that cannot parse one node's name discards the status of the whole network.
+            Ok(Ok(ChainReply::GetReplicaStatus(status)))
+                if list_replicas(GroupId::Chain(chain)).any(|node| node == status.node) =>
+            {
+                Ok(status)
+            }
             Ok(Ok(_)) => Err("the reply does not match the request".to_owned()),
             Ok(Err(error)) => Err(error.message),
             Err(_) => Err(format!("no reply within {REPLICA_TIMEOUT:?}")),

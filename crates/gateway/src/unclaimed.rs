@@ -14,7 +14,7 @@ use buttonwood_messages::listing::{
     ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order, ReadExits,
 };
 use buttonwood_messages::{ApiError, Call, ErrorCode};
-use buttonwood_protocol::{Address, ChainId, Position};
+use buttonwood_protocol::{Address, ChainId, Gap, Position};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -166,6 +166,12 @@ impl Listing<'_> {
                     let call = FilterUnclaimed { source, positions, max_count };
                     gateway.call_chain(client, destination, 1, call).await?.items
                 };
+                // The source would refuse other or repeated positions, and be named for that.
+                if !unclaimed.is_sorted_by(|left, right| left < right)
+                    || !unclaimed.iter().all(|position| ids.contains_key(position))
+                {
+                    return Err(refuse_reply(destination));
+                }
                 // One more than a page shows whether another page follows.
                 let newest = unclaimed
                     .split_off(unclaimed.len().saturating_sub(self.page_size as usize + 1));
@@ -230,7 +236,11 @@ impl Listing<'_> {
         for _ in 0..MAX_SOURCE_ROUNDS {
             let call = ListExitPositions { destination, recipient, after: unclaimed.next };
             let exits = gateway.call_chain(client, source, MAX_PAGE_ITEMS, call).await?;
-            if exits.items.len() > MAX_PAGE_POSITIONS {
+            // The destination would refuse such positions, and be named for that.
+            if exits.items.len() > MAX_PAGE_POSITIONS
+                || !exits.items.is_sorted()
+                || exits.items.last() == Some(&Gap::OPEN_END)
+            {
                 return Err(refuse_reply(source));
             }
             unclaimed.next = exits.next;
@@ -249,7 +259,14 @@ impl Listing<'_> {
             (certified.exit.destination, certified.exit.payment.recipient)
                 == (destination, recipient)
         });
-        let items = exits.into_iter().map(|exit| (exit.0.exit.position, exit)).collect();
+        let items = Vec::from_iter(exits.into_iter().map(|exit| (exit.0.exit.position, exit)));
+        // For height 0 or a repeated cursor, a client discards the page with the other chains' exits.
+        let mut cursors = items.iter().map(|(position, _)| *position).chain(unclaimed.next);
+        if cursors.any(|cursor| Some(cursor) <= after)
+            || items.iter().any(|(_, (certified, _))| certified.height.0 == 0)
+        {
+            return Err(refuse_reply(source));
+        }
         Ok(CursorPage { items, next: unclaimed.next })
     }
 

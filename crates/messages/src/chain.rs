@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Action, Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
     EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
@@ -21,10 +22,11 @@ use crate::health::{DeliveryReport, FindGapStart, GetDeliveryReport};
 use crate::listing::{
     BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, ExitDestinations,
     FilterUnclaimed, GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances,
-    ListCertificates, ListExitDestinations, ListExitPositions, ListHistory, ListSenders, ReadExits,
-    SearchExitDestinations,
+    ListCertificates, ListExitDestinations, ListExitPositions, ListHistory, ListSenders,
+    MAX_PAGE_ITEMS, ReadExits, SearchExitDestinations,
 };
 use crate::recovery::GetStartVersion;
+use crate::reply_limits::read_list;
 use crate::shared_proofs::SharedProofResults;
 use crate::{ApiError, ErrorCode};
 
@@ -66,7 +68,8 @@ define_calls! {
         serialize_with = "crate::shared_certificates::write_results",
         deserialize_with = "crate::shared_certificates::read_results"
     )] Vec<Result<OperationReceipt, ApiError>>,
-    SubmitClaim -> Vec<Result<ClaimReceipt, ApiError>>,
+    SubmitClaim -> #[borsh(deserialize_with = "read_list::<MAX_BUNDLE_EXITS, _, _>")]
+        Vec<Result<ClaimReceipt, ApiError>>,
     GetOperation -> OperationStatus,
     GetExitStatus -> ExitStatus,
     GetClaim -> Option<ClaimReceipt>,
@@ -80,7 +83,8 @@ define_calls! {
     ListExitPositions -> CursorPage<Position, Position>,
     FilterUnclaimed -> CursorPage<Position, Position>,
     ReadExits -> Vec<CertifiedExit>,
-    GetPolicyHolds -> Vec<Option<PolicyHold>>,
+    GetPolicyHolds -> #[borsh(deserialize_with = "read_list::<MAX_PAGE_ITEMS, _, _>")]
+        Vec<Option<PolicyHold>>,
     ListSenders -> CursorPage<(Address, Height), Address>,
     ListCertificates -> CursorPage<EpochSummary, Height>,
     GetBalanceTree -> BalanceTreePage,
@@ -237,6 +241,7 @@ pub struct Balances {
     /// The certified height at which the balances held.
     pub height: Height,
     /// For each requested wallet, its nonzero balances in token order.
+    #[borsh(deserialize_with = "read_list::<MAX_BATCH_WALLETS, _, _>")]
     pub wallets: Vec<Vec<(TokenId, Amount)>>,
 }
 

@@ -28,6 +28,19 @@ pub(crate) fn read_optional_text<R: Read>(reader: &mut R) -> io::Result<Option<S
     Ok(Option::deserialize_reader(reader)?.map(truncate_text))
 }
 
+/// Reads a list of at most `MAX_COUNT` items. An item can take 50 times as much memory as encoding, so
+/// the size of a reply does not bound that.
+pub(crate) fn read_list<const MAX_COUNT: usize, T: BorshDeserialize, R: Read>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)?;
+    if count as usize > MAX_COUNT {
+        let cause = format!("a list has {count} items; the limit is {MAX_COUNT}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
+}
+
 fn truncate_text(text: String) -> String {
     text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned()
 }
@@ -61,5 +74,46 @@ impl ChainRequest {
             _ => MAX_LIST_BYTES,
         };
         MAX_REPLY_BYTES.min(BASE_REPLY_BYTES + variable_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+    use buttonwood_protocol::{Height, decode, encode};
+
+    use crate::chain::{Balances, ChainReply, MAX_BATCH_WALLETS, MAX_CALL_OPERATIONS};
+    use crate::listing::MAX_PAGE_ITEMS;
+    use crate::shared_proofs::SharedProofResults;
+    use crate::{ApiError, ErrorCode};
+
+    fn build_errors<T: Clone>(count: usize) -> Vec<Result<T, ApiError>> {
+        vec![Err(ApiError::new(ErrorCode::Unavailable, "")); count]
+    }
+
+    fn assert_list_limit(max_count: usize, build_reply: fn(usize) -> ChainReply) {
+        assert!(decode::<ChainReply>(&encode(&build_reply(max_count))).is_ok());
+        assert!(decode::<ChainReply>(&encode(&build_reply(max_count + 1))).is_err());
+    }
+
+    #[test]
+    fn reply_with_more_items_than_any_request_is_not_decoded() {
+        assert_list_limit(MAX_BUNDLE_EXITS, |count| ChainReply::SubmitClaim(build_errors(count)));
+        assert_list_limit(MAX_CALL_OPERATIONS, |count| {
+            ChainReply::SubmitOperations(build_errors(count))
+        });
+        assert_list_limit(MAX_CALL_OPERATIONS, |count| {
+            ChainReply::SharedProofs(SharedProofResults {
+                other_results: build_errors(count),
+                ..Default::default()
+            })
+        });
+        assert_list_limit(MAX_PAGE_ITEMS, |count| ChainReply::GetPolicyHolds(vec![None; count]));
+        assert_list_limit(MAX_BATCH_WALLETS, |count| {
+            ChainReply::GetBalances(Balances {
+                height: Height(1),
+                wallets: vec![Vec::new(); count],
+            })
+        });
     }
 }

@@ -5,11 +5,12 @@
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use buttonwood_protocol::{Certificate, OperationInclusion, OperationReceipt, measure_encoding};
 
 use crate::ApiError;
-use crate::reply_limits::MAX_CERTIFICATE_BYTES;
+use crate::chain::MAX_CALL_OPERATIONS;
+use crate::reply_limits::{MAX_CERTIFICATE_BYTES, read_list};
 
 type Results = Vec<Result<OperationReceipt, ApiError>>;
 /// Without a certificate, a receipt has that of the previous receipt.
@@ -29,8 +30,8 @@ pub(crate) fn write_results<W: Write>(results: &Results, writer: &mut W) -> io::
 }
 
 pub(crate) fn read_results<R: Read>(reader: &mut R) -> io::Result<Results> {
-    let entries =
-        Vec::<Entry<Arc<Certificate>, OperationInclusion, ApiError>>::deserialize_reader(reader)?;
+    let entries: Vec<Entry<Arc<Certificate>, OperationInclusion, ApiError>> =
+        read_list::<MAX_CALL_OPERATIONS, _, _>(reader)?;
     let mut previous = None;
     let results = entries.into_iter().map(|entry| match entry {
         Ok((certificate, inclusion)) => {

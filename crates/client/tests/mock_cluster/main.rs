@@ -4,6 +4,7 @@ mod calls;
 mod coalescing;
 mod connections;
 mod failures;
+mod lying_chains;
 mod mock_chains;
 mod mock_server;
 mod payouts;

@@ -250,6 +250,8 @@ impl MockChains {
                 certified_height: self.get_height(chain),
             }),
             ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
+            ChainRequest::ListExitPositions(_) => ChainReply::ListExitPositions(build_empty_page()),
+            ChainRequest::FilterUnclaimed(_) => ChainReply::FilterUnclaimed(build_empty_page()),
             ChainRequest::ListSenders(_) => ChainReply::ListSenders(build_empty_page()),
             ChainRequest::GetStartVersion(_) => ChainReply::GetStartVersion(RegistryVersion(0)),
             ChainRequest::SearchExitDestinations(_) => {

@@ -1,0 +1,34 @@
+"""P5, API-12, API-13, API-17, CLI-1: a lying destination chooses a final error for the status of an executed withdrawal.
+
+The member answers GetExitStatus with EXPIRED, which means that the operation never executes. The withdrawal is certified on
+chain 0, and its other output is credited on chain 1. With --control, the member answers UNAVAILABLE.
+"""
+
+from harness import IS_CONTROL, log, require, run_test
+from lying_replica import GET_EXIT_STATUS, admit_member, start_replicas
+
+EXPIRED_ERROR = b"\0" + bytes([17]) + bytes(4) + b"\0"
+
+
+def test_status(network):
+    network.start(2)
+    member, config_files = admit_member(network)
+    processes = start_replicas(
+        config_files, lambda variant, _: EXPIRED_ERROR if variant == GET_EXIT_STATUS and not IS_CONTROL else None
+    )
+    alice = network.alice.address
+    try:
+        transfer_id = network.withdraw(0, [(1, alice, "0:0", 700), (member, alice, "0:0", 1)])
+        require(lambda: network.get_balance(1, alice, "0:0"), "chain 1 credits its output")
+        error = network.call_api("GetTransferStatus", {"source": 0, "sender": alice, "transferId": transfer_id})[
+            "error"
+        ]
+        if not error["retriable"]:
+            log(network.run_command("transfer-status", "--chain", 0, "--sender", alice, "--id", transfer_id))
+    finally:
+        for process in processes:
+            process.kill()
+    return not error["retriable"], f"expected a retriable error for a debited withdrawal's status; got {error}"
+
+
+run_test(test_status)

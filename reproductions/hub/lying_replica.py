@@ -1,0 +1,85 @@
+"""A member's replica that answers the gateways' chain calls itself. It has only the member's own bundles."""
+
+import asyncio
+import multiprocessing
+import struct
+import tomllib
+
+from nacl.signing import SigningKey
+from node_tls import TlsStream
+
+NODE_PROTOCOL_VERSION, CHAIN_SERVICE_ID = 3, 18
+PING, PONG, REQUEST, RESPONSE, SERIES_REQUEST = 0, 1, 4, 5, 8
+OK = b"\1"
+# Variant indexes of ChainRequest and ChainReply.
+SUBMIT_CLAIM, GET_EXIT_STATUS, READ_EPOCHS, LIST_EXIT_POSITIONS = 1, 3, 8, 12
+GET_CLAIM_POLICY, GET_DELIVERY_REPORT, PROVE_CREDITS = 20, 24, 29
+UNAVAILABLE_ERROR = b"\0" + b"\0" + bytes(4) + b"\0"
+EMPTY_DELIVERY_REPORT = OK + bytes([GET_DELIVERY_REPORT]) + bytes(4 + 8 + 2 + 4 + 4 + 4)
+DEFAULT_POLICY = OK + struct.pack("<BQIBI", GET_CLAIM_POLICY, 0, 0, 0, 0)
+
+
+def admit_member(network):
+    """Returns the new chain's id and its replicas' node.toml files."""
+    replicas = [f"--replica=127.0.9.{index}:7000,127.0.9.{index}:7100" for index in (1, 2, 3)]
+    network.run_checked(
+        "member", "request", f"--token-authority={network.alice.address}", *replicas, "--deployment", "member"
+    )
+    chain = network.run_checked("operator", "admit-chain", "member/request.toml", "--output-file", "admission.bin")[
+        "chain"
+    ]
+    network.run_checked(
+        "member", "install", "admission.bin", f"--network={network.network_id}", "--deployment", "member"
+    )
+    return chain, sorted(network.directory.glob("member/hosts/*/nodes/*/node.toml"))
+
+
+def load_identity(config_file):
+    """Returns the replica's configuration, its credential and its encoded SignedNodeRecord."""
+    config = tomllib.loads(config_file.read_text())
+    key = SigningKey(bytes.fromhex((config_file.parent / config["credential_file"]).read_text().strip()))
+    _, chain, _, index = config["node"].split("-")
+    records = (config_file.parent / config["node_records_file"]).read_bytes()
+    key_offset = records.index(bytes(key.verify_key))
+    record_offset = records.rindex(struct.pack("<BBIBQ", 1, 1, int(chain), int(index), 1), 0, key_offset)
+    return config, key, records[record_offset : key_offset + 32 + 64]
+
+
+async def serve_replica(config_file, answer_call):
+    config, key, record = load_identity(config_file)
+    hello = struct.pack("<H", NODE_PROTOCOL_VERSION) + OK + bytes.fromhex(config["network"]) + record
+
+    async def serve_connection(reader, writer):
+        stream = TlsStream(reader, writer)
+        try:
+            await stream.accept(key)
+            if (await stream.read_hello())[-1] != CHAIN_SERVICE_ID:
+                return
+            stream.write_bytes(struct.pack("<H", len(hello)) + hello)
+            while True:
+                kind, call_id, payload = await stream.read_frame()
+                if kind == PING:
+                    stream.write_frame(PONG, 0, b"")
+                elif kind in (REQUEST, SERIES_REQUEST):
+                    variant = payload[8]  # after the client id
+                    default = EMPTY_DELIVERY_REPORT if variant == GET_DELIVERY_REPORT else UNAVAILABLE_ERROR
+                    stream.write_frame(RESPONSE, call_id, answer_call(variant, payload[9:]) or default)
+                await writer.drain()
+        except (OSError, asyncio.IncompleteReadError):
+            pass
+        finally:
+            writer.close()
+
+    host, port = config["listen_address"].split(":")
+    await (await asyncio.start_server(serve_connection, host, int(port))).serve_forever()
+
+
+def start_replicas(config_files, answer_call):
+    """`answer_call` takes a request's variant index and fields, and returns the encoded response or None."""
+    processes = [
+        multiprocessing.Process(target=lambda path=path: asyncio.run(serve_replica(path, answer_call)), daemon=True)
+        for path in config_files
+    ]
+    for process in processes:
+        process.start()
+    return processes
