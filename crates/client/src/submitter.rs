@@ -180,3 +180,41 @@ impl<T> Submitter<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_api::NetworkInfo;
+    use buttonwood_protocol::testing::{TestNetwork, derive_key};
+    use buttonwood_protocol::{Action, Amount, ChainId, Operation, Position, TransferId};
+
+    use super::*;
+    use crate::retry::Caller;
+    use crate::routes::Routes;
+    use crate::verifier::Verifier;
+
+    #[tokio::test]
+    async fn an_attempt_queues_one_timeout_however_long_its_result_is_unread() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = [listener.local_addr().unwrap().to_string()];
+        let genesis = Arc::new(TestNetwork::new(2, Amount(1), Position(0)).genesis);
+        let info =
+            NetworkInfo { genesis, registry_entries: vec![], checkpoint: None, nodes: vec![] };
+        let routes = Arc::new(Routes::new(&urls, Default::default()).unwrap());
+        let client = Client {
+            caller: Caller { routes, policy: Default::default(), observer: None },
+            verifier: Arc::new(Verifier::new(&info).map_err(|failure| failure.error).unwrap()),
+            policies: Arc::default(),
+            signing_times: Arc::default(),
+        };
+        let (transfer_id, action) = (TransferId([1; 16]), Action::Withdraw { outputs: vec![] });
+        let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action };
+        let signed = operation.sign(client.get_network_id(), &derive_key("wallet", 0));
+
+        // The listener accepts nothing, so every queued result is a timeout.
+        let mut submitter = client.open_submitter();
+        submitter.send_operation((), signed).await;
+        let expired_at = Instant::now() + submitter.attempt_timeout;
+        (0..3).for_each(|_| submitter.queue_timeouts(expired_at));
+        assert_eq!(submitter.receiver.len(), 1);
+    }
+}

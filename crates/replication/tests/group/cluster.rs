@@ -131,7 +131,16 @@ impl Cluster {
                 let directory = DataDirectory::open(&host, "data", identity).unwrap();
                 let endpoint = network.build_endpoint(host, node);
                 endpoint.set_aggregator_keys(aggregator_keys.into());
-                endpoint.listen(&network.records[&node].record.address).await.unwrap();
+                let address = network.records[&node].record.address.clone();
+                if endpoint.listen(&address).await.is_err() {
+                    // A clone takes the address when its original has stopped.
+                    let endpoint = endpoint.clone();
+                    tokio::spawn(async move {
+                        while endpoint.listen(&address).await.is_err() {
+                            tokio::time::sleep(Duration::from_millis(10)).await;
+                        }
+                    });
+                }
                 let replica =
                     Replica::start(&endpoint, directory, settings, load_history).await.unwrap();
                 *slot.lock().unwrap() = Some((replica.clone(), Handle::current()));

@@ -187,3 +187,34 @@ fn a_supervised_replica_still_waits_after_a_rollback_or_a_reboot() {
         cluster.assert_converged(&[0, 1, 2]);
     }
 }
+
+/// Expected failure. A paused clone that has passed the gate stands for a snapshot with memory.
+#[test]
+#[should_panic(expected = "the new leader lacks acknowledged commands")]
+fn known_issue_r22_a_memory_snapshot_elects_nobody_while_the_leader_is_cut_off() {
+    let mut cluster = Cluster::start_initialized(1, ReplicationSettings::default());
+    cluster.commit_commands(0, 3);
+    cluster.run_for_ms(1000);
+    let disk = cluster.simulation.get_disk(cluster.machines[1]).copy();
+    let snapshot = cluster.restart_with_latest_records(1, &disk);
+    cluster.simulation.restart_process(cluster.machines[1]);
+    cluster.wait_until(|cluster| {
+        let is_follower =
+            |machine| matches!(cluster.get_role(machine), Some(Role::Follower { .. }));
+        is_follower(1) && is_follower(snapshot)
+    });
+    cluster.simulation.set_paused(cluster.machines[snapshot], true);
+
+    cluster.simulation.block_links(&[cluster.machines[0]], &[cluster.machines[2]]);
+    cluster.commit_commands(0, 3);
+    cluster.simulation.partition_machines(&[cluster.machines[0]]);
+    cluster.simulation.fail_machine(cluster.machines[1], Failure::ProcessCrash);
+    cluster.simulation.resume_from_suspension(cluster.machines[snapshot]);
+    cluster.run_for_ms(15_000);
+    for machine in [snapshot, 2] {
+        if cluster.is_leader(machine) {
+            let command_count = cluster.read_history(machine).len();
+            assert_eq!(command_count, 6, "the new leader lacks acknowledged commands");
+        }
+    }
+}

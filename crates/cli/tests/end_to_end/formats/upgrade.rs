@@ -12,8 +12,8 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, decode, encode};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::list_releases;
 use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, NETWORK_BACKUP, OPERATOR, run_tar};
+use super::{get_repository_root, list_releases};
 use crate::harness::{EXECUTABLE, Network, TIMEOUT, TOKEN, run, wait_until};
 
 /// Unpacks the network, and moves each node to free ports as an operator would: with a new record.
@@ -159,7 +159,7 @@ async fn restore_from_new_backup(network: &Network) {
 }
 
 /// Replaces the data of `restored_nodes` with their groups' backups before the start.
-async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
+async fn start_upgraded_network(release: &Path, restored_nodes: &[NodeId]) -> Network {
     let (directory, deployment, ports) = unpack_network(release);
     let root = directory.path();
     for &node in restored_nodes {
@@ -181,11 +181,15 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
     let client = Client::connect(&urls, ClientSettings::default()).await.unwrap();
     let [alice, bob] =
         ["alice.key", "bob.key"].map(|name| Wallet::new(read_key_file(&root.join(name)).unwrap()));
-    let expected: Value =
-        serde_json::from_slice(&fs::read(root.join(EXPECTED_FILE)).unwrap()).unwrap();
+    Network { cluster, client, alice, bob, directory }
+}
+
+async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
+    let network = start_upgraded_network(release, restored_nodes).await;
+    let expected_path = network.directory.path().join(EXPECTED_FILE);
+    let expected: Value = serde_json::from_slice(&fs::read(expected_path).unwrap()).unwrap();
     let [debited, credited, unclaimed] = ["debited", "credited", "unclaimed"]
         .map(|name| u128::from(expected[name].as_u64().unwrap()));
-    let network = Network { cluster, client, alice, bob, directory };
 
     check_recorded_answers(&network, &expected).await;
     network.check_balances(debited, credited).await;
@@ -222,4 +226,24 @@ async fn released_backups_restore_a_whole_chain_and_an_aggregator_replica() {
     for release in list_releases() {
         check_upgrade(&release, &nodes).await;
     }
+}
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an operation that release 0.1.0 refused has executed")]
+async fn known_issue_r24_a_refusal_of_the_first_release_outlasts_the_upgrade() {
+    /// Bob's withdrawal of 1,339 base units from chain 1, where he holds 1,338. On this fixture,
+    /// release 0.1.0 answers it with a final `INSUFFICIENT_BALANCE`, and stores no refusal.
+    const REFUSED_OPERATION: &str = "\
+        008139770ea87d175f56a35466c34c7ecccb8d8a91b4ee37a25df60f5b8fc9b39401000000242424242424\
+        24242424242424242424ffffffffffffffff00010000000000000068887f34fa2ca786ff6da8b42ebb5ae7\
+        8f0105ad00000000000000003b0500000000000000000000000000000045ace7e3f58d7e65dc06f4ad215d\
+        e98a62ad10718cab90ab4278052b815e68cb8b29a2be749209b7df4cee691a2257c8a9d72aad409a3434d6\
+        ca1f363bcf3c03";
+    let network = start_upgraded_network(&get_repository_root().join("fixtures/0.1.0"), &[]).await;
+    claim_old_exits(&network);
+    let operation = decode(&hex::decode(REFUSED_OPERATION).unwrap()).unwrap();
+    let result = network.client.submit(operation).await;
+    let error = result.expect_err("an operation that release 0.1.0 refused has executed");
+    assert!(!error.is_retriable(), "{error}");
 }
