@@ -11,4 +11,4 @@ the chain is in `failed_chains`, and the command exits 8. Its file stays and can
 
 **Cost.** A backup is incomplete while a chain has no majority. It then takes up to 8 s longer.
 
-**Test.** `a_backup_is_incomplete_if_it_reaches_only_one_replica_of_a_chain`.
+**Test.** `a_backup_is_incomplete_if_it_reaches_only_one_replica_of_a_chain`, which gets exit code 0 without the fix.

@@ -12,4 +12,4 @@ The second needs a plan that moves two replicas in a row, the later one first. H
 **Cost.** None. **Not covered:** a member's replica keeps the copied credential if its move is abandoned for good, because the operator cannot write to the member's hosts.
 Its member has by then given the operator all its keys. A host that has two names is not recognized.
 
-**Tests.** `the_target_of_a_move_gets_no_secret_but_the_credential_before_the_switch`, and the second script in CI. Both scripts failed without the fixes.
+**Tests.** `the_target_of_a_move_gets_no_secret_but_the_credential_before_the_switch`, and the second script in CI. Both scripts failed without the fixes, and so does the test if the target gets the whole directory.
