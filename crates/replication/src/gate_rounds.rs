@@ -179,7 +179,7 @@ impl<'a> GateRounds<'a> {
         let legacy_logs = (0..).zip(self.reports.lock().clone());
         let legacy_logs =
             Vec::from_iter(legacy_logs.filter_map(|(index, it)| Some((index, it.legacy_log?))));
-        let Err(conflict) = Box::pin(check_legacy_logs(&peers.log, &legacy_logs)).await else {
+        let Err(conflict) = Box::pin(check_legacy_logs(self.context, &legacy_logs)).await else {
             return true;
         };
         if !self.has_diverged() {
@@ -191,7 +191,9 @@ impl<'a> GateRounds<'a> {
 
     fn publish_divergence(&self, reports: &PerReplica<HistoryReport>) {
         let is_discarded = |index: &u8| reports[usize::from(*index)].is_discarded(reports);
+        let own = &reports[usize::from(self.context.peers.own_index)];
         let role = Role::Diverged {
+            may_be_original: own.may_be_original(reports),
             discarded_replicas: (0..REPLICA_COUNT).filter(is_discarded).collect(),
             history_ids: reports.iter().map(|report| report.state.get_id()).collect(),
             directory: self.context.directory.get_path().display().to_string(),
@@ -212,7 +214,7 @@ impl<'a> GateRounds<'a> {
         // Until the peers' history is irrevocable, the operator may be restoring this one host by host.
         let is_own_discarded = own.is_discarded(&reports);
         // Such data adds nothing to the peer's log, so it gives way even to a single survivor.
-        let is_superseded = own.is_superseded(&reports);
+        let is_superseded = own.is_superseded(&reports) && !own.may_be_original(&reports);
         let is_undone = self.is_undone(&reports);
         // The operator must not be told to move away the disk that the group is about to continue.
         if !is_undone && reports.iter().any(|report| report.is_undone(&reports)) {

@@ -42,6 +42,8 @@ pub enum Role {
         /// The replicas whose history an accepted recovery has discarded.
         discarded_replicas: Vec<u8>,
         directory: String,
+        /// Whether the data is of release 0.2.0 or earlier, and may be the last copy of certified entries.
+        may_be_original: bool,
     },
 }
 
@@ -73,6 +75,18 @@ impl fmt::Display for Role {
             }
             Self::Follower { leader: None } => write!(formatter, "follower: waiting for a leader"),
             Self::Rebuilding => write!(formatter, "rebuilding its damaged state from a peer"),
+            // The documented undo of a recovery moves away the data of each `diverged` replica.
+            Self::Diverged { may_be_original: true, history_ids, directory, .. } => {
+                let replicas = (0..).zip(history_ids).filter(|(_, id)| **id != 0);
+                let replicas = Vec::<u8>::from_iter(replicas.map(|(index, _)| index));
+                write!(
+                    formatter,
+                    "undecided: {directory} is of release 0.2.0 or earlier, and may hold the last \
+                     copy of certified data; to undo a recovery, keep it, stop replicas \
+                     {replicas:?} and move their data away; move this data away only if a recovery \
+                     by such a release has discarded it"
+                )
+            }
             Self::Diverged { discarded_replicas, .. } if !discarded_replicas.is_empty() => write!(
                 formatter,
                 "diverged: an accepted recovery has discarded the data of replicas \

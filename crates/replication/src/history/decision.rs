@@ -120,6 +120,19 @@ impl HistoryReport {
             && self.get_history().agrees_until(history, self.last_log_id)
     }
 
+    /// Returns whether this is a legacy log, and one such log has entries that a revocable history lacks.
+    /// Original disks that undo a recovery then report the same as discarded ones beside an upgraded
+    /// group, so only the operator can choose.
+    pub fn may_be_original(&self, reports: &PerReplica<Self>) -> bool {
+        let has_legacy_log = |report: &Self| report.is_legacy() && report.last_log_id.is_some();
+        let has_other_entries = |report: &Self| {
+            has_legacy_log(report)
+                && !report.is_discarded(reports)
+                && reports.iter().any(|other| !report.is_contained_in(other.get_history()))
+        };
+        has_legacy_log(self) && reports.iter().any(has_other_entries)
+    }
+
     /// Returns whether one of `reports` shows that the end of this log is discarded for good.
     pub fn is_discarded(&self, reports: &PerReplica<Self>) -> bool {
         let mut histories = reports.iter().map(Self::get_history);
@@ -285,20 +298,25 @@ mod tests {
         }
     }
 
-    /// Expected failure. Delete `should_panic` with the fix.
     #[test]
-    #[should_panic(expected = "the restored replica does not yield to the original disks")]
-    fn known_issue_l28_original_legacy_disks_undo_a_recovery() {
+    fn legacy_disks_may_be_original_until_a_recovery_is_irrevocable() {
+        let list_originals = |reports: [&HistoryReport; 3]| {
+            let reports = reports.map(Clone::clone);
+            reports.each_ref().map(|report| report.may_be_original(&reports))
+        };
         let [lagging, original] = [15, 30].map(|index| build_legacy_report(3, index));
         let mut backup = build_legacy_report(3, 20);
         backup.state = HistoryState::new(backup.state.stored, 0, 7);
-        let [restored, ..] = start_history([&backup; 3].map(Clone::clone));
+        let [mut restored, ..] = start_history([&backup; 3].map(Clone::clone));
         let [survivor, peer, _] = start_history([&lagging, &backup, &backup].map(Clone::clone));
-        assert_eq!(
-            [[&original, &lagging, &restored], [&original, &survivor, &peer]].map(list_undone),
-            [[false, false, true]; 2],
-            "the restored replica does not yield to the original disks"
-        );
+        let empty = HistoryReport::default();
+        assert_eq!(list_originals([&original, &lagging, &restored]), [true, true, false]);
+        assert_eq!(list_originals([&original, &survivor, &peer]), [true, false, false]);
+        assert_eq!(list_originals([&original, &survivor, &empty]), [true, false, false]);
+        assert_eq!(list_originals([&original, &lagging, &empty]), [false; 3]);
+        assert_eq!(list_originals([&lagging, &restored, &restored]), [false; 3]);
+        restored.state.stored.history.mark_irrevocable(LogId { term: 4, index: 22 });
+        assert_eq!(list_originals([&original, &lagging, &restored]), [false; 3]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::encode;
+use buttonwood_storage::{ArchivePrefix, PrefixSummary};
 
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -23,6 +24,8 @@ pub(crate) struct LegacyLog {
     last_id: LogId,
     /// This entry is committed, so each more recent log of its history has it.
     flushed_id: Option<LogId>,
+    /// The archive as of `flushed_id`, unless the store is damaged.
+    archive: Option<PrefixSummary>,
     /// False for a log that was restored from a backup, which may end anywhere.
     has_vote: bool,
     samples: Vec<(LogId, u32)>,
@@ -35,6 +38,8 @@ pub(crate) enum LegacyConflict {
     DifferentEntry { peer: u8, id: LogId },
     #[error("it lacks the entry {id:?}, which replica {peer} has applied")]
     MissingEntry { peer: u8, id: LogId },
+    #[error("its archive does not continue that of replica {peer}")]
+    DifferentArchive { peer: u8 },
     #[error("it has the last entry of neither peer")]
     NoSharedTail,
 }
@@ -48,6 +53,12 @@ async fn read_checksums(log: &Log, ids: BTreeSet<LogId>) -> Vec<(LogId, u32)> {
         }
     }
     checksums
+}
+
+/// Returns the last flushed entry, and the archive as of that entry unless the store is damaged.
+fn get_flushed_archive(context: &ReplicaContext) -> (Option<LogId>, Option<ArchivePrefix>) {
+    let flushed = context.flushed.borrow();
+    (flushed.id, (!context.started_with_substitute).then(|| flushed.snapshot.get_archive_prefix()))
 }
 
 impl LegacyLog {
@@ -67,11 +78,13 @@ impl LegacyLog {
         let peer_ids = peer_ids.into_iter().take(MAX_COMPARED_TERMS);
         let ids = peer_ids.chain(Self::list_compared_ids(&context.peers)).collect();
         let samples = read_checksums(log, ids).await;
-        let flushed_id = context.flushed.borrow().id;
+        let (flushed_id, archive) = get_flushed_archive(context);
+        let archive = context.run_blocking(move || archive.map(|it| it.summarize())).await;
         let has_diverged = matches!(*context.role.borrow(), Role::Diverged { .. });
         Some(Self {
             last_id,
             flushed_id,
+            archive,
             has_diverged,
             has_vote: log.get_vote().is_some(),
             samples,
@@ -79,14 +92,25 @@ impl LegacyLog {
     }
 }
 
-/// Checks that `log`, the most recent of its group, continues the logs of `peers`.
+/// Checks that this replica's log, the most recent of its group, continues the logs of `peers`.
 pub(crate) async fn check_legacy_logs(
-    log: &Log,
+    context: &ReplicaContext,
     peers: &[(u8, LegacyLog)],
 ) -> Result<(), LegacyConflict> {
+    let log = &context.peers.log;
     let ids = peers.iter().flat_map(|(_, peer)| &peer.samples).map(|(id, _)| *id).collect();
     let own_samples = read_checksums(log, ids).await;
-    compare_logs(log.get_purged_id(), |id| log.contains_entry(id), &own_samples, peers)
+    compare_logs(log.get_purged_id(), |id| log.contains_entry(id), &own_samples, peers)?;
+    // The archive is the only evidence of entries that this log has purged.
+    for &(peer, ref peer_log) in peers.iter().filter(|(_, it)| it.flushed_id < log.get_purged_id())
+    {
+        if let Some((own, base)) = get_flushed_archive(context).1.zip(peer_log.archive)
+            && context.run_blocking(move || own.contradicts_prefix(base)).await
+        {
+            return Err(LegacyConflict::DifferentArchive { peer });
+        }
+    }
+    Ok(())
 }
 
 fn compare_logs(
@@ -135,7 +159,14 @@ mod tests {
     fn build_log(term: u64, index: u64) -> LegacyLog {
         let last_id = LogId { term, index };
         let samples = vec![(last_id, index as u32)];
-        LegacyLog { last_id, flushed_id: None, has_vote: true, samples, has_diverged: false }
+        LegacyLog {
+            last_id,
+            flushed_id: None,
+            archive: None,
+            has_vote: true,
+            samples,
+            has_diverged: false,
+        }
     }
 
     #[test]
