@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P1, UPG-1: two original disks that 0.2.0 last used do not continue their history before `accept-loss`.
+"""P1, UPG-1: two original disks that 0.2.0 last used cannot undo a recovery before `accept-loss`.
 
 All three replicas report `diverged`, so the documented undo moves the originals away. With --control the current release
 has used the disks.
@@ -33,13 +33,18 @@ def test_undone_recovery(network, is_control):
         shutil.rmtree(network.get_host_path(name, "data"))
         (network.directory / f"original-{name}").rename(network.get_host_path(name, "data"))
     network.restart_hosts()
-    balance = network.get_balance_or_error(1, 1, 15)
+    log(network.get_balance_or_error(1, 1, 15))
     roles = {network.locate_node(it["node"])[0]: it["role"] for it in network.get_replica_statuses(1) if "role" in it}
     log(roles)
     diverged_hosts = sorted(name for name, role in roles.items() if "diverged" in role)
-    expected = INITIAL_BALANCE + TRANSFER_COUNT
+    # "Then stop each replica that reports diverged, move its data directory away, and start it."
+    network.stop_hosts(diverged_hosts)
+    for name in diverged_hosts:
+        network.delete_data(name)
+    network.restart_hosts(diverged_hosts)
+    balance, expected = network.get_balance_or_error(1, 1, 30), INITIAL_BALANCE + TRANSFER_COUNT
     return (
-        balance == expected,
+        balance == expected and diverged_hosts == ["host-2"],
         f"expected the balance {expected} and only host-2 diverged; got {balance} and {diverged_hosts}",
     )
 

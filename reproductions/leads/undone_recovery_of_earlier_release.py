@@ -6,6 +6,8 @@ that of host-1 is unavailable for a while, and that of host-2 is lost. After ste
 host-1 returns, and the operator undoes the recovery. With --control the current release has used the disks.
 """
 
+import json
+import re
 import shutil
 import signal
 import sys
@@ -21,6 +23,15 @@ TRANSFER_COUNT = 10
 def list_diverged_replicas(network):
     statuses = [status for chain in range(CHAIN_COUNT) for status in network.get_replica_statuses(chain)]
     return [status["node"] for status in statuses if "diverged" in status.get("role", "")]
+
+
+def list_replicas_named_by_undecided(network) -> list[str]:
+    """Returns the replicas whose data an `undecided` replica tells the operator to move away."""
+    nodes = []
+    for path in network.directory.glob("machines/*/logs/*-replica-*/node.log"):
+        if indexes := re.findall(r"undecided: .*? stop replicas (\[.*?\])", path.read_text()):
+            nodes += [f"{path.parent.name[:-1]}{index}" for index in json.loads(indexes[-1])]
+    return nodes
 
 
 def test_undone_recovery(network, is_control):
@@ -65,6 +76,7 @@ def test_undone_recovery(network, is_control):
     diverged = list_diverged_replicas(network)
     for path in network.directory.glob("machines/*/logs/aggregator-*/node.log"):
         diverged += [path.parent.name] * ("diverged" in path.read_text())
+    diverged = sorted({*diverged, *list_replicas_named_by_undecided(network)})
     log("diverged:", [(node, network.locate_node(node)[0]) for node in diverged])
     network.stop_hosts()
     for node in diverged:

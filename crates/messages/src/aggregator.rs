@@ -9,7 +9,7 @@ use buttonwood_protocol::{
 use crate::call::define_calls;
 use crate::health::NetworkProblem;
 use crate::recovery::{
-    AcceptLoss, AcceptedLoss, ConfirmCheckpoints, DeclareLoss, GetLosses, GetRecoveryStatus, Halt,
+    AcceptLoss, ConfirmCheckpoints, DeclareLoss, GetLosses, GetRecoveryStatus, Halt, LossList,
     PollCheckpoints, RecoveryStatus, ReportCheckpoint,
 };
 
@@ -33,7 +33,7 @@ define_calls! {
     GetRetirementRange -> RetirementRange,
     ConfirmCheckpoints -> (),
     PollCheckpoints -> Vec<(u64, Hash)>,
-    GetLosses -> Vec<AcceptedLoss>,
+    GetLosses -> LossList,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.

@@ -53,6 +53,15 @@ pub struct RecoveryStatus {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetLosses;
 
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LossList {
+    /// Oldest first.
+    pub losses: Vec<AcceptedLoss>,
+    /// The version of the first loss that a release after 0.2.0 has accepted. A chain records that loss,
+    /// and each later one, before its next epoch.
+    pub first_recorded_version: Option<RegistryVersion>,
+}
+
 /// Asks a sequencer for the registry version at which it compared the chain with the aggregator's
 /// view. It serves nothing of a history whose loss was accepted up to that version.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -91,10 +91,16 @@ impl Aggregator {
             }
             (None, false) => Ok(RecoveryCommand::ApplyEntry(entry)),
             (Some(_), false) if halt == Halt::Restored => Err(halt.to_string()),
-            (Some(_), _) => Ok(RecoveryCommand::Resume {
+            (Some(_), false) => Ok(RecoveryCommand::Resume {
                 signatures: list_signatures()?,
                 rotation: entry,
-                loss_accepted_at_ms: accepts_loss.then_some(now_ms),
+                loss_accepted_at_ms: None,
+            }),
+            (Some(_), true) => Ok(RecoveryCommand::ResumeWithRevert {
+                signatures: list_signatures()?,
+                lost_entries: Vec::new(),
+                revert: entry,
+                loss_accepted_at_ms: now_ms,
             }),
         }
     }

@@ -45,6 +45,7 @@ pub struct AggregatorState {
     key_logs: KeyLogs,
     recovery: RecoveryState,
     earlier_losses: Vec<AcceptedLoss>,
+    first_recorded_loss: Option<RegistryVersion>,
     /// By chain id.
     chains: Vec<ChainEntry>,
     /// By chain id.
@@ -75,6 +76,7 @@ impl AggregatorState {
             key_logs: KeyLogs::load(store, &registry, latest_sequence),
             recovery: Key::Recovery.read_value(store).unwrap_or_default(),
             earlier_losses: Key::EarlierLosses.read_value(store).unwrap_or_default(),
+            first_recorded_loss: Key::FirstRecordedLoss.read_value(store),
             registry: Arc::new(registry),
             network_leaves: chains
                 .iter()

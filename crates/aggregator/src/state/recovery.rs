@@ -1,7 +1,7 @@
 //! The replicated part of a halt: the commands that begin and end it. Deterministic.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_messages::recovery::{AcceptedLoss, Halt, RecoveryStatus};
+use buttonwood_messages::recovery::{AcceptedLoss, Halt, LossList, RecoveryStatus};
 use buttonwood_protocol::{PublicKey, RegistryEntry, RegistryVersion, Signature, decode, encode};
 use buttonwood_storage::Store;
 
@@ -31,7 +31,8 @@ pub enum RecoveryCommand {
         loss_accepted_at_ms: Option<u64>,
     },
     /// Applies `lost_entries`, which rotate the aggregator's key, and resumes with `revert`. Between
-    /// the two, the registry would pin checkpoints that the log lacks.
+    /// the two, the registry would pin checkpoints that the log lacks. Without `lost_entries`, `revert`
+    /// is a rotation. Only release 0.2.0 accepted a loss with `Resume`.
     ResumeWithRevert {
         signatures: Vec<(u64, Signature)>,
         lost_entries: Vec<RegistryEntry>,
@@ -70,8 +71,9 @@ impl AggregatorState {
         RecoveryStatus { halt, last_loss, certified_heights }
     }
 
-    pub fn list_losses(&self) -> Vec<AcceptedLoss> {
-        self.earlier_losses.iter().copied().chain(self.recovery.last_loss).collect()
+    pub fn list_losses(&self) -> LossList {
+        let losses = self.earlier_losses.iter().copied().chain(self.recovery.last_loss).collect();
+        LossList { losses, first_recorded_version: self.first_recorded_loss }
     }
 
     /// Returns `false`, and changes nothing, if the command does not fit the state.
@@ -113,13 +115,13 @@ impl AggregatorState {
                 loss_accepted_at_ms,
             } => {
                 let accepted_at_ms = Some(loss_accepted_at_ms);
-                return self.resume_signing(
-                    store,
-                    signatures,
-                    lost_entries,
-                    revert,
-                    accepted_at_ms,
-                );
+                let has_resumed =
+                    self.resume_signing(store, signatures, lost_entries, revert, accepted_at_ms);
+                if has_resumed && self.first_recorded_loss.is_none() {
+                    let version = self.first_recorded_loss.insert(self.registry.get_version());
+                    Key::FirstRecordedLoss.write_value(store, version);
+                }
+                return has_resumed;
             }
         }
         Key::Recovery.write_value(store, &self.recovery);

@@ -33,6 +33,8 @@ pub enum Key {
     BackfillCursor,
     /// The `Vec<AcceptedLoss>` before the last. Absent until the second loss.
     EarlierLosses,
+    /// The `RegistryVersion` of the first loss that a release after 0.2.0 has accepted.
+    FirstRecordedLoss,
 }
 
 impl Key {
@@ -53,6 +55,7 @@ impl Key {
             Self::LogPeaks => vec![22],
             Self::BackfillCursor => vec![24],
             Self::EarlierLosses => vec![25],
+            Self::FirstRecordedLoss => vec![26],
             Self::BlockHashes { last_sequence } => encode(&(23u8, last_sequence.to_be_bytes())),
         }
     }

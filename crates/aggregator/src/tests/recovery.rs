@@ -177,3 +177,27 @@ fn the_backfill_stores_the_hashes_of_an_earlier_release() {
     assert_eq!(count_matches(&leader), 2_099);
     assert!(leader.build_view().reader.plan_hash_batch().unwrap().is_none());
 }
+
+#[test]
+fn chains_record_only_a_loss_that_a_release_after_0_2_0_has_accepted() {
+    let mut legacy = Leader::new();
+    legacy.commit_proposal(Proposal::default());
+    assert!(legacy.commit_halt(Halt::Restored) && legacy.commit_resumption(Some(7)));
+    let list = legacy.state.list_losses();
+    assert_eq!((list.losses.len(), list.first_recorded_version), (1, None));
+
+    let mut leader = Leader::new();
+    leader.commit_proposal(Proposal::default());
+    assert!(leader.commit_halt(Halt::Restored));
+    let key = build_key(NEXT_AGGREGATOR_SEED).get_public_key();
+    let update = sign_update(1, RegistryChange::RotateAggregatorKey { key });
+    let command = RecoveryCommand::ResumeWithRevert {
+        signatures: leader.signer.list_signatures(&leader.state).unwrap(),
+        lost_entries: Vec::new(),
+        revert: leader.signer.build_registry_entry(&leader.state, &update).unwrap(),
+        loss_accepted_at_ms: 7,
+    };
+    assert!(leader.state.apply_recovery_command(&mut leader.store, command));
+    let list = leader.state.list_losses();
+    assert_eq!((list.losses.len(), list.first_recorded_version), (1, Some(RegistryVersion(1))));
+}

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::ChainView;
-use buttonwood_messages::recovery::{AcceptedLoss, GetLosses, GetRecoveryStatus, ReportCheckpoint};
-use buttonwood_protocol::{EpochHeader, Height};
+use buttonwood_messages::recovery::{
+    AcceptedLoss, GetLosses, GetRecoveryStatus, LossList, ReportCheckpoint,
+};
+use buttonwood_protocol::{EpochHeader, Height, RegistryVersion};
 use buttonwood_storage::StorageError;
 use futures::FutureExt;
 
@@ -57,17 +59,17 @@ pub async fn fetch_last_loss(
     chain: &Chain,
     view: &ChainView,
 ) -> Result<Option<AcceptedLoss>, Interruption> {
-    Ok(fetch_losses(chain, view).await?.pop())
+    Ok(fetch_losses(chain, view).await?.losses.pop())
 }
 
 /// Returns the losses that the operator has accepted as of `view`, oldest first.
-async fn fetch_losses(chain: &Chain, view: &ChainView) -> Result<Vec<AcceptedLoss>, Interruption> {
-    let losses = chain.context.aggregator.call(GetLosses).await;
-    let losses = losses.map_err(|error| Interruption::Conflict(error.to_string()))?;
-    if losses.last().is_some_and(|loss| loss.registry_version > view.quota.registry_version) {
+async fn fetch_losses(chain: &Chain, view: &ChainView) -> Result<LossList, Interruption> {
+    let list = chain.context.aggregator.call(GetLosses).await;
+    let list = list.map_err(|error| Interruption::Conflict(error.to_string()))?;
+    if list.losses.last().is_some_and(|loss| loss.registry_version > view.quota.registry_version) {
         return Err(Interruption::Conflict("a loss was accepted during recovery".to_owned()));
     }
-    Ok(losses)
+    Ok(list)
 }
 
 /// Returns the header at `height`, with the first of `losses` that followed it. A chain can miss several.
@@ -75,6 +77,7 @@ async fn find_first_missed_loss(
     chain: &Chain,
     height: Height,
     losses: &[AcceptedLoss],
+    first_recorded_version: Option<RegistryVersion>,
 ) -> Result<Option<(EpochHeader, AcceptedLoss)>, StorageError> {
     let state = chain.replica.lock_state().await;
     let header = state.machine.fetch_header(&state.store, height);
@@ -84,10 +87,10 @@ async fn find_first_missed_loss(
     let Some(header) = Box::pin(header).await? else { return Ok(None) };
     let checkpoint = Box::pin(certificate).await?.map(|it| it.inclusion.checkpoint);
     let registry = chain.context.registry.get();
-    // Release 0.2.0 recorded no loss, but its epochs from after one have a later timestamp.
-    let is_unrecorded = |loss: &AcceptedLoss| match recorded_version {
-        Some(version) => version < loss.registry_version,
-        None => header.timestamp_ms < loss.accepted_at_ms,
+    // A chain has no record of a loss that it handled under release 0.2.0.
+    let is_unrecorded = |loss: &AcceptedLoss| {
+        first_recorded_version.is_some_and(|first| first <= loss.registry_version)
+            && recorded_version < Some(loss.registry_version)
     };
     // A recovery uses the versions of dropped registry entries again, so a lost epoch can have any.
     let loss = losses.iter().find(|loss| {
@@ -130,7 +133,7 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
     if view.header.registry_version >= view.quota.registry_version {
         return Ok(());
     }
-    let mut losses = fetch_losses(chain, view).await?;
+    let LossList { mut losses, first_recorded_version } = fetch_losses(chain, view).await?;
     losses.retain(|loss| loss.registry_version > view.header.registry_version);
     let Some(last_loss) = losses.last() else { return Ok(()) };
     if last_loss.registry_version > chain.context.registry.get().get_aggregator_key().1 {
@@ -140,7 +143,8 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
     let report_failure =
         |error| Interruption::Conflict(format!("cannot read the epochs after the cut: {error}"));
     let (cut_height, mut result) = (view.header.height, Ok(()));
-    let missed = find_first_missed_loss(chain, cut_height.next(), &losses).await;
+    let missed =
+        find_first_missed_loss(chain, cut_height.next(), &losses, first_recorded_version).await;
     let Some((lost_header, loss)) = missed.map_err(report_failure)? else {
         return record_loss(chain, last_loss).await;
     };

@@ -184,6 +184,19 @@ mod tests {
         }
     }
 
+    /// Expected failure. The first peer's entries are of a recovery by release 0.2.0 that has discarded the
+    /// two other logs. It has flushed nothing, so its archive is no evidence either.
+    #[test]
+    #[should_panic(expected = "two discarded logs overwrite the unflushed entries of the third")]
+    fn known_issue_l5_discarded_logs_do_not_continue_an_unflushed_peer() {
+        let sound =
+            LegacyLog { samples: vec![(LogId { term: 2, index: 5 }, 0)], ..build_log(2, 5) };
+        assert!(
+            compare_with_own_log([sound, build_log(3, 30)]).is_err(),
+            "two discarded logs overwrite the unflushed entries of the third"
+        );
+    }
+
     #[test]
     fn a_log_of_another_recovery_continues_no_peer() {
         for (term, index) in [(2, 5), (2, 25), (2, 35), (3, 15)] {
