@@ -172,14 +172,12 @@ impl<'a> GateRounds<'a> {
             }
             return false;
         }
-        // The log of a damaged replica may have gaps.
-        if self.is_rebuilding() {
-            return true;
-        }
         let legacy_logs = (0..).zip(self.reports.lock().clone());
         let legacy_logs =
             Vec::from_iter(legacy_logs.filter_map(|(index, it)| Some((index, it.legacy_log?))));
-        let Err(conflict) = Box::pin(check_legacy_logs(self.context, &legacy_logs)).await else {
+        let Err(conflict) =
+            Box::pin(check_legacy_logs(peers, self.is_rebuilding(), &legacy_logs)).await
+        else {
             return true;
         };
         if !self.has_diverged() {

@@ -96,7 +96,8 @@ impl fmt::Display for Role {
                 formatter,
                 "diverged: the group's logs conflict, as after a recovery by release 0.2.0 or \
                  earlier; stop each replica whose data was not running just before the upgrade, \
-                 and move that data away"
+                 and move that data away; if all were running, move away only that of the replica \
+                 that a peer's log names after `does not continue`"
             ),
             Self::Diverged { history_ids, directory, .. } => write!(
                 formatter,

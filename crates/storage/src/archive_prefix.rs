@@ -63,13 +63,4 @@ impl ArchivePrefix {
         let (length, bytes) = result.map(|bytes| (self.length, bytes)).unwrap_or_default();
         PrefixSummary { start: *self.start, length, checksum: xxhash_rust::xxh3::xxh3_64(&bytes) }
     }
-
-    /// Returns whether `base` is certainly no prefix of this archive. Bytes that either side has
-    /// discarded or cannot read prove nothing. Blocks.
-    pub fn contradicts_prefix(&self, base: PrefixSummary) -> bool {
-        let own = self.clone().truncate(base.length).summarize();
-        let is_comparable = own.length == base.length
-            && own.start.max(base.start) <= base.length.saturating_sub(SUMMARIZED_BYTES);
-        base.length > self.length || is_comparable && own.checksum != base.checksum
-    }
 }

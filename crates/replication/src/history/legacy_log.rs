@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::encode;
-use buttonwood_storage::{ArchivePrefix, PrefixSummary};
 
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -24,10 +23,9 @@ pub(crate) struct LegacyLog {
     last_id: LogId,
     /// This entry is committed, so each more recent log of its history has it.
     flushed_id: Option<LogId>,
-    /// The archive as of `flushed_id`, unless the store is damaged.
-    archive: Option<PrefixSummary>,
     /// False for a log that was restored from a backup, which may end anywhere.
     has_vote: bool,
+    has_retired_key: bool,
     samples: Vec<(LogId, u32)>,
     pub has_diverged: bool,
 }
@@ -38,10 +36,17 @@ pub(crate) enum LegacyConflict {
     DifferentEntry { peer: u8, id: LogId },
     #[error("it lacks the entry {id:?}, which replica {peer} has applied")]
     MissingEntry { peer: u8, id: LogId },
-    #[error("its archive does not continue that of replica {peer}")]
-    DifferentArchive { peer: u8 },
     #[error("it has the last entry of neither peer")]
     NoSharedTail,
+    #[error(
+        "it lacks the last entry {id:?} of replica {peer}, and a recovery may have discarded it"
+    )]
+    UnprovenTail { peer: u8, id: LogId },
+}
+
+/// Returns whether this node's registry has rotated the aggregator's key, as each recovery does.
+fn has_retired_key(peers: &Peers) -> bool {
+    peers.endpoint.get_aggregator_keys().len() > 1
 }
 
 /// Returns the checksum of each of the entries `ids` that `log` has.
@@ -53,12 +58,6 @@ async fn read_checksums(log: &Log, ids: BTreeSet<LogId>) -> Vec<(LogId, u32)> {
         }
     }
     checksums
-}
-
-/// Returns the last flushed entry, and the archive as of that entry unless the store is damaged.
-fn get_flushed_archive(context: &ReplicaContext) -> (Option<LogId>, Option<ArchivePrefix>) {
-    let flushed = context.flushed.borrow();
-    (flushed.id, (!context.started_with_substitute).then(|| flushed.snapshot.get_archive_prefix()))
 }
 
 impl LegacyLog {
@@ -78,45 +77,47 @@ impl LegacyLog {
         let peer_ids = peer_ids.into_iter().take(MAX_COMPARED_TERMS);
         let ids = peer_ids.chain(Self::list_compared_ids(&context.peers)).collect();
         let samples = read_checksums(log, ids).await;
-        let (flushed_id, archive) = get_flushed_archive(context);
-        let archive = context.run_blocking(move || archive.map(|it| it.summarize())).await;
+        let flushed_id = context.flushed.borrow().id;
         let has_diverged = matches!(*context.role.borrow(), Role::Diverged { .. });
         Some(Self {
             last_id,
             flushed_id,
-            archive,
             has_diverged,
             has_vote: log.get_vote().is_some(),
+            has_retired_key: has_retired_key(&context.peers),
             samples,
         })
     }
 }
 
-/// Checks that this replica's log, the most recent of its group, continues the logs of `peers`.
+/// Checks that the log of `own`, the most recent of its group, continues the logs of `peers`.
 pub(crate) async fn check_legacy_logs(
-    context: &ReplicaContext,
+    own: &Peers,
+    is_damaged: bool,
     peers: &[(u8, LegacyLog)],
 ) -> Result<(), LegacyConflict> {
-    let log = &context.peers.log;
+    let log = &own.log;
+    let may_have_recovered = has_retired_key(own) || peers.iter().any(|(_, it)| it.has_retired_key);
+    // The log of a damaged replica may have gaps, which look like a conflict.
+    if is_damaged && !may_have_recovered {
+        return Ok(());
+    }
     let ids = peers.iter().flat_map(|(_, peer)| &peer.samples).map(|(id, _)| *id).collect();
     let own_samples = read_checksums(log, ids).await;
-    compare_logs(log.get_purged_id(), |id| log.contains_entry(id), &own_samples, peers)?;
-    // The archive is the only evidence of entries that this log has purged.
-    for &(peer, ref peer_log) in peers.iter().filter(|(_, it)| it.flushed_id < log.get_purged_id())
-    {
-        if let Some((own, base)) = get_flushed_archive(context).1.zip(peer_log.archive)
-            && context.run_blocking(move || own.contradicts_prefix(base)).await
-        {
-            return Err(LegacyConflict::DifferentArchive { peer });
-        }
-    }
-    Ok(())
+    compare_logs(
+        log.get_purged_id(),
+        |id| log.contains_entry(id),
+        &own_samples,
+        may_have_recovered,
+        peers,
+    )
 }
 
 fn compare_logs(
     purged_id: Option<LogId>,
     contains_entry: impl Fn(LogId) -> bool,
     own_samples: &[(LogId, u32)],
+    may_have_recovered: bool,
     peers: &[(u8, LegacyLog)],
 ) -> Result<(), LegacyConflict> {
     let has_entry = |id| purged_id == Some(id) || contains_entry(id);
@@ -135,6 +136,12 @@ fn compare_logs(
     }
     // One of two voters has all that is committed. A single one may lag by any distance.
     let voters = Vec::from_iter(peers.iter().filter(|(_, log)| log.has_vote));
+    // After a recovery, a voter that seems to lag, or to be deposed, may be the only sound one.
+    if may_have_recovered
+        && let Some((peer, log)) = voters.iter().find(|(_, log)| !has_entry(log.last_id))
+    {
+        return Err(LegacyConflict::UnprovenTail { peer: *peer, id: log.last_id });
+    }
     let is_continued = |id| has_entry(id) || voters.len() == 1 && may_be_purged(id);
     match voters.is_empty() || voters.iter().any(|(_, log)| is_continued(log.last_id)) {
         true => Ok(()),
@@ -152,8 +159,15 @@ mod tests {
         let build_sample = |index| (LogId { term: 2 + u64::from(index > 20), index }, index as u32);
         let samples = Vec::from_iter((11..=30).map(build_sample));
         let contains_entry = |id| samples.iter().any(|sample| sample.0 == id);
+        let may_have_recovered = peers.iter().any(|peer| peer.has_retired_key);
         let peers = Vec::from_iter((1..).zip(peers));
-        compare_logs(Some(LogId { term: 2, index: 10 }), contains_entry, &samples, &peers)
+        compare_logs(
+            Some(LogId { term: 2, index: 10 }),
+            contains_entry,
+            &samples,
+            may_have_recovered,
+            &peers,
+        )
     }
 
     fn build_log(term: u64, index: u64) -> LegacyLog {
@@ -162,8 +176,8 @@ mod tests {
         LegacyLog {
             last_id,
             flushed_id: None,
-            archive: None,
             has_vote: true,
+            has_retired_key: false,
             samples,
             has_diverged: false,
         }
@@ -184,17 +198,18 @@ mod tests {
         }
     }
 
-    /// Expected failure. The first peer's entries are of a recovery by release 0.2.0 that has discarded the
-    /// two other logs. It has flushed nothing, so its archive is no evidence either.
     #[test]
-    #[should_panic(expected = "two discarded logs overwrite the unflushed entries of the third")]
-    fn known_issue_l5_discarded_logs_do_not_continue_an_unflushed_peer() {
-        let sound =
-            LegacyLog { samples: vec![(LogId { term: 2, index: 5 }, 0)], ..build_log(2, 5) };
-        assert!(
-            compare_with_own_log([sound, build_log(3, 30)]).is_err(),
-            "two discarded logs overwrite the unflushed entries of the third"
-        );
+    fn after_a_possible_recovery_a_log_must_have_the_last_entry_of_each_voter() {
+        let build_peer =
+            |term, index| LegacyLog { has_retired_key: true, ..build_log(term, index) };
+        let restored = LegacyLog { has_vote: false, ..build_peer(1, 5) };
+        for third in [build_log(3, 30), restored] {
+            for (term, index) in [(2, 5), (2, 25)] {
+                let result = compare_with_own_log([build_peer(term, index), third.clone()]);
+                assert_eq!(result, Err(UnprovenTail { peer: 1, id: LogId { term, index } }));
+            }
+            assert_eq!(compare_with_own_log([build_peer(2, 15), third]), Ok(()));
+        }
     }
 
     #[test]

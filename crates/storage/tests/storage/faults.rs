@@ -157,24 +157,6 @@ fn import_reuses_an_archive_prefix_only_if_the_source_has_the_same() {
 }
 
 #[test]
-fn an_archive_contradicts_only_a_prefix_that_is_longer_or_has_other_bytes() {
-    let build_archive = |bytes: &[u8]| {
-        let mut store = open_simulated_store(&SimulatedDisk::default());
-        for byte in bytes {
-            store.append_record(&[*byte; 50_000]);
-        }
-        store.freeze().run().get_archive_prefix()
-    };
-    let archive = build_archive(&[1, 2, 3]);
-    for bytes in [&[][..], &[1], &[1, 2], &[1, 2, 3]] {
-        assert!(!archive.contradicts_prefix(build_archive(bytes).summarize()), "{bytes:?}");
-    }
-    for bytes in [&[9][..], &[1, 9], &[1, 2, 3, 4]] {
-        assert!(archive.contradicts_prefix(build_archive(bytes).summarize()), "{bytes:?}");
-    }
-}
-
-#[test]
 fn replaced_state_is_removed_after_its_last_reader() {
     let disk = SimulatedDisk::default();
     let count_archives = || {
