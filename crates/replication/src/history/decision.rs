@@ -157,10 +157,15 @@ impl HistoryReport {
     fn has_returned_peer(&self, reports: &PerReplica<Self>) -> bool {
         let history = self.get_history();
         let is_returned = |other: &Self| {
-            self.state.stored.previous_history_id == Some(other.state.get_id())
-                && other.state.stored.has_caught_up
+            let previous_id = self.state.stored.previous_history_id;
+            let is_of_previous = previous_id == Some(other.state.get_id())
                 && other.last_log_id > history.get_base_log_id()
-                && history.agrees_until(other.get_history(), history.get_base_log_id())
+                && history.agrees_until(other.get_history(), history.get_base_log_id());
+            // A second restore, or a crash during the first start, adds another revocable history.
+            let is_of_earlier = previous_id.is_some()
+                && history.has_left_ancestor(other.get_history(), other.last_log_id);
+            (is_of_previous || is_of_earlier)
+                && other.state.stored.has_caught_up
                 && !other.is_discarded(reports)
         };
         let mut histories = reports.iter().map(Self::get_history);
@@ -317,6 +322,28 @@ mod tests {
         assert_eq!(list_originals([&lagging, &restored, &restored]), [false; 3]);
         restored.state.stored.history.mark_irrevocable(LogId { term: 4, index: 22 });
         assert_eq!(list_originals([&original, &lagging, &restored]), [false; 3]);
+    }
+
+    #[test]
+    fn an_original_disk_undoes_a_survivors_second_revocable_history() {
+        let [lagging, ..] = start_history([18, 19, 20].map(|index| build_legacy_report(3, index)));
+        let state = HistoryState::new(lagging.state.stored.clone(), 0, 7);
+        let backup = HistoryReport { state, ..lagging.clone() };
+        let restore_peers = |survivor: &HistoryReport, term, index| {
+            let reports = start_history([survivor, &backup, &backup].map(Clone::clone));
+            reports.map(|it| HistoryReport { last_log_id: Some(LogId { term, index }), ..it })
+        };
+        let [first, ..] = restore_peers(&lagging, 5, 23);
+        let [survivor, restored, _] = restore_peers(&first, 6, 24);
+        let mut accepted = first;
+        accepted.state.stored.history.mark_irrevocable(LogId { term: 5, index: 23 });
+        let [accepted, accepted_peer, _] = restore_peers(&accepted, 6, 24);
+        assert_eq!(list_undone([&lagging, &survivor, &restored]), [false; 3]);
+
+        let original = HistoryReport { last_log_id: Some(LogId { term: 4, index: 30 }), ..lagging };
+        assert_eq!(list_undone([&original, &survivor, &restored]), [false, false, true]);
+        assert_eq!(list_undone([&original, &survivor, &Default::default()]), [false, true, false]);
+        assert_eq!(list_undone([&original, &accepted, &accepted_peer]), [false; 3]);
     }
 
     #[test]

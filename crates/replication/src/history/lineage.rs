@@ -60,6 +60,12 @@ impl History {
         Self { ancestors, current, irrevocable_log_id, aggregator_keys }
     }
 
+    /// Returns whether `other` is an ancestor, and its log up to `last_log_id` has entries that this
+    /// history has not inherited.
+    pub fn has_left_ancestor(&self, other: &Self, last_log_id: Option<LogId>) -> bool {
+        self.ancestors.contains(&other.current) && !self.agrees_until(other, last_log_id)
+    }
+
     /// Returns whether the current branch has an irrevocable entry.
     pub fn is_irrevocable(&self) -> bool {
         self.irrevocable_log_id > self.current.base_log_id
@@ -106,8 +112,7 @@ impl History {
         let has_retired_key = self.aggregator_keys.split_last().is_some_and(|(_, retired)| {
             other.aggregator_keys.last().is_some_and(|key| retired.contains(key))
         });
-        self.ancestors.contains(&other.current)
-            && !self.agrees_until(other, self.irrevocable_log_id)
+        self.has_left_ancestor(other, self.irrevocable_log_id)
             || self.is_irrevocable_sibling(other) && has_retired_key
     }
 
