@@ -23,8 +23,12 @@ takes 64 epochs, so that no failover finds them without that certificate. Its te
 **A second gap.** Lost epochs with such a version and no stored certificate were certified instead of discarded: with `--uncertified`, that script executed a withdrawal from after the cut.
 An independent tester, a model, showed it too, with `leads/uncertified_epoch_with_lost_registry_version.py`. A first test used a credit instead, and passed without the fix.
 
-A chain now records the version of the last loss that it has handled, before its first epoch after it. Each uncertified epoch of a chain without that record is lost. Release 0.2.0 wrote none,
-so a chain that has no record at all also needs that epoch's timestamp to precede the acceptance.
+A chain now records the version of the last loss that it has handled, before its first epoch after it. Each uncertified epoch of a chain without that record is lost.
+
+Release 0.2.0 wrote no record, so a first version also required that the epoch's timestamp precede the acceptance. An independent tester, a model, broke that with `leads/upgrade_discards_committed_operation.py`:
+with the aggregator's leader 20 s ahead during a recovery by 0.2.0, the upgrade discarded a paused chain's committed operation. A clock that went back had the opposite effect.
+The aggregator now stores the first loss that a later release has accepted, and only from that loss on does a missing record count. No clock is involved.
+That costs one row, and a field in `GetLosses`. The test is `chains_record_only_a_loss_that_a_release_after_0_2_0_has_accepted`.
 
 Such a record was first rejected, because the aggregator could still certify a header that the chain discards. So `SubmitHeaders` now carries the version up to which the sequencer has
 checked for losses, and the aggregator refuses one that has missed the last. A sequencer whose registry lacks the loss's rotation does not start.
@@ -33,7 +37,7 @@ That costs 4 bytes in each submission, one log entry for each loss, and one more
 `an_unreached_chain_discards_an_uncertified_epoch_that_has_the_version_of_the_loss` and `a_sequencer_that_has_missed_a_loss_gets_no_header_of_its_version_certified`.
 
 **Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key.
-A chain's first loss misses such an epoch if the aggregator's clocks went back by more than the outage.
+If 0.2.0 itself forked the registry, an uncertified epoch with a dropped version is kept, as 0.2.0 keeps it: it equals one that followed the loss.
 
 **Test.** `an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again`.
 

@@ -58,6 +58,7 @@ and wait for the operator, in each of these cases:
 |---|---|
 | The last entry that it shares with a peer in some term has another checksum there | A term has one leader |
 | It lacks the entry at which a peer has flushed | That entry is committed |
+| The aggregator's key was ever rotated, and it lacks the last entry of any peer that has a vote | One history can, but nothing proves that: see below |
 | It has the last entry of neither peer that has a vote | One of two has all that is committed, and only committed entries are purged. A single one may precede the purged entry. |
 
 Requiring a common entry with both peers was rejected: the host that stops first for an upgrade lags, often beyond the others' logs. It gets a snapshot, which reuses its archive only if the checksum agrees.
@@ -69,6 +70,16 @@ An independent tester, a model, broke the first version twice. It compared eight
 And it refused a sound log beside one lagging and one empty or restored disk (`leads/upgrade_with_lagging_replica.py`).
 
 The cost is up to two entry reads for each term in each probe of a legacy replica. A deposed leader's uncommitted entries beside an empty disk are refused although they are sound. The tests are in `legacy_log.rs`.
+
+### Two discarded disks, or one and an empty one
+
+If the most recent log is discarded and has purged all that a sound peer holds, that peer looks like a lagging one (`leads/two_discarded_disks_at_upgrade.py`). With an unflushed tail, it looks like a deposed leader.
+
+Comparing the archives was tried first, and that script still failed: small epochs are staged in tables, so the sound peer's archive was no evidence. Refusing each such peer would stop an upgrade after any host has been down.
+Each recovery rotates the aggregator's key, and a node that has run since then has that in its registry. So such a peer is refused only if one of the three registries has a rotation.
+
+The cost: in such a network, a group with a replica that lags beyond the others' logs, or a deposed leader's uncommitted entries, waits until the operator moves that data away.
+The test is `after_a_possible_recovery_a_log_must_have_the_last_entry_of_each_voter`.
 
 ## Rejected
 
@@ -103,8 +114,6 @@ lost disks for good, and the model identifies an entry by its term and index, wh
 
 ## Limits
 
-- **Open.** If the most recent legacy log is discarded and has purged all that a sound peer holds, that peer looks like a lagging one. It is overwritten if the third disk is discarded too, or empty, as after raw copies
-  of a group. `leads/two_discarded_disks_at_upgrade.py` is the expected failure. Refusing each such peer would stop an upgrade after any host has been down. A most recent log that is damaged is not compared.
 - Raw copies of two disks carry their votes, so they create no history.
 - Only a replica that has the irrevocable mark stops original disks.
 
