@@ -36,7 +36,10 @@ def restore_hosts(network, backup_directory):
 def wait_until_halted(network):
     """Starts the hosts, and stops them once every chain has halted."""
     network.restart_hosts()
-    is_halted = lambda chain: "CHAIN_STOPPED" in str(network.get_balance_or_error(chain, 1, 1))
+
+    def is_halted(chain: int) -> bool:
+        return "CHAIN_STOPPED" in str(network.get_balance_or_error(chain, 1, 1))
+
     if not wait_until(lambda: all(map(is_halted, range(CHAIN_COUNT))), 40):
         raise HarnessError("the restored network has not halted within 40 s")
     time.sleep(2)
