@@ -494,3 +494,30 @@ fn a_replica_whose_directory_is_deleted_or_replaced_acknowledges_nothing_more() 
         }
     }
 }
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "the log grows without a limit")]
+fn known_issue_r14_log_is_bounded_while_a_rebuild_is_stuck() {
+    let mut cluster = start_purged_cluster();
+    // Replication keeps its connections, but no peer can send its state.
+    [1, 2]
+        .into_iter()
+        .for_each(|index| cluster.simulation.refuse_new_connections(cluster.machines[index]));
+    FLIP_BYTE(&cluster.get_disk(0), TABLES.as_ref());
+    cluster.wait_until(|cluster| {
+        cluster.run_for_ms(50);
+        cluster.get_status(0).damage.is_some()
+    });
+    let damaged_index = cluster.get_status(0).last_log_index;
+    // Each command exceeds what the log retains for a follower.
+    let command_bytes = 20 * build_small_settings().retained_log_bytes as usize;
+    for _ in 0..10 {
+        let task = cluster.spawn_proposal(0, command_bytes);
+        if cluster.wait_for_task(task).is_err() {
+            return;
+        }
+        cluster.run_for_ms(10_000);
+    }
+    assert!(cluster.get_status(0).purged_index >= damaged_index, "the log grows without a limit");
+}

@@ -431,3 +431,32 @@ fn a_chain_returns_to_a_cut_in_cold_history_once_the_store_answers() {
     };
     assert!(get_exits(read_answers(cluster, signed, receipt)) == get_exits(expected));
 }
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "an exit on the source's disks waits for the object store")]
+fn known_issue_r19_uncredited_exit_in_a_failed_store_blocks_no_later_exit() {
+    let mut cluster = start_cluster(1);
+    let machines = cluster.list_machines(&list_replicas(GroupId::Chain(DESTINATION)));
+    machines.iter().for_each(|it| cluster.simulation.fail_machine(*it, Failure::PowerLoss));
+    let send_exit = |cluster: &mut Cluster| withdraw(cluster, 1, 1).1.get_exits()[0].position;
+    let positions = Vec::from_iter((0..2 * COLD_HEIGHT).map(|_| send_exit(&mut cluster)));
+    cluster.simulation.run_for(10 * SECOND);
+    cluster.object_store.set_fault(Some(ObjectStoreFault::HidesObjects));
+    machines.iter().for_each(|machine| cluster.restart_machine(*machine));
+    cluster.simulation.run_for(20 * SECOND);
+    let new_position = send_exit(&mut cluster);
+    cluster.simulation.run_for(60 * SECOND);
+    let mut is_credited = |position| {
+        cluster.run_as_operator("reading a claim", move |client| async move {
+            let claim = client.retry_call(DESTINATION, GetClaim { source: SOURCE, position }).await;
+            claim.unwrap().is_some()
+        })
+    };
+    assert!(!is_credited(positions[0]), "the first exit is not only in the object store");
+    assert!(is_credited(new_position), "a new exit is not credited");
+    assert!(
+        is_credited(*positions.last().unwrap()),
+        "an exit on the source's disks waits for the object store"
+    );
+}

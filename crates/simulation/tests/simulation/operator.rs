@@ -1,7 +1,7 @@
 //! The operator's commands, through the real administration code.
 
 use buttonwood_messages::ErrorCode;
-use buttonwood_protocol::{CheckerId, ClaimMode, Quota};
+use buttonwood_protocol::{CheckerId, ClaimMode, Quota, RegistryChange, RegistryVersion};
 use buttonwood_simulation::{Call, Cluster, Configuration, OperatorCommand, Workload};
 
 use crate::support::*;
@@ -36,4 +36,29 @@ fn the_removal_of_a_checker_reports_no_chain_as_stopped() {
     for error in settle_and_check(&mut cluster).calls.iter().flat_map(Call::list_errors) {
         assert_ne!(error.code, ErrorCode::ChainStopped, "{error}");
     }
+}
+
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "exits that the quota admitted need manual claims")]
+fn known_issue_h115_lowered_quota_spares_admitted_exits() {
+    let mut configuration = Configuration::new(1);
+    configuration.chains[0].epoch_cadence = buttonwood_chain::EpochCadence::Fixed;
+    let mut cluster = Cluster::start(configuration);
+    // This returns at the start of a slot.
+    measure_withdrawal_ms(&mut cluster, 1);
+    let receipts = cluster.run_as_operator("withdrawing", |client| async move {
+        let lower_quota = async {
+            tokio::time::sleep(2 * SECOND).await;
+            let quota = Quota { exits_per_second: 10, burst_seconds: 20 };
+            let change = RegistryChange::SetChainQuota { chain: SOURCE, quota };
+            client.update_registry(RegistryVersion(1), change).await;
+        };
+        let withdrawals = (0..30).map(|_| sign_withdrawal(&client, 10, ClaimMode::Automatic));
+        tokio::join!(client.submit_operations(withdrawals.collect()), lower_quota).0
+    });
+    assert!(
+        receipts.iter().all(|receipt| !receipt.certificate.inclusion.is_over_quota),
+        "exits that the quota admitted need manual claims"
+    );
 }
