@@ -19,3 +19,6 @@ still copies the whole archive.
 **Tests.** In `storage/tests/storage`: `an_unreadable_sector_of_the_archive_is_overwritten_with_a_peers_blocks`,
 `an_import_reuses_the_archive_of_a_store_whose_tables_cannot_be_opened`, `unreadable_metadata_does_not_prevent_a_start`,
 `a_start_rewrites_an_identity_that_is_overwritten_or_has_an_earlier_or_flipped_version` and `foreign_entries_among_the_table_files_are_ignored`.
+
+**A damaged index of transfer ids panics the sequencer.** That lead is the documented single exit. With all of a sequencer's runs overwritten, it exited once, its supervisor restarted it, and it
+had repaired itself within a second. About 300 repeated withdrawals all got their first receipts.

@@ -7,5 +7,9 @@ were not rebuilt in 150 s. A replacement now counts towards the limit for `--dea
 Counting only those that report `catching up` was rejected, because a full disk can keep one there for ever. The cost is that 16 more can start in each such period beside
 slow but healthy ones. The script is the test.
 
-**A stuck repair of a state pins the log without a limit.** That is so by reading, was not run, and stays. A repair is stuck only while neither peer can send its state, and the log
-is then the only intact source of the entries since the damaged flush. Purging it could lose them. The replica is not ready meanwhile, and its chain stops before two disks are full.
+**A stuck repair of a state pins the log without a limit. Shown, and open.** On real processes, 40 kB of the largest table were zeroed on all three replicas, under about 1,100 exits a second.
+The chain kept settling, and no replica was ready. Two replicas' logs grew from 1 to 5.5 MiB in 104 s, whereas undamaged ones stayed at 1.5 MiB. The third exited once, and then waited for a state.
+
+A repair is stuck only while neither peer can send its state, and the log is then the only intact source of the entries since the damaged flush. Purging it could lose them.
+The only safe bound is to stop the chain, which the disk guard does before two disks are full. An earlier stop would end a chain that still settles, so it was not built.
+The expected failure is `known_issue_r14_log_is_bounded_while_a_rebuild_is_stuck`.
