@@ -325,6 +325,25 @@ fn a_fast_clock_beside_a_dead_replica_delays_no_operation() {
     }
 }
 
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "the operation waits for the operator to set the time")]
+fn known_issue_h15_a_clock_that_jumps_after_a_replica_has_died_delays_no_operation() {
+    let mut cluster = start_cluster(13);
+    let machines = list_machines_by_role(&mut cluster);
+    cluster.simulation.fail_machine(machines[0], Failure::PowerLoss);
+    cluster.simulation.set_clock_offset_ms(machines[1], 10 * MINUTE_MS);
+    // The election is long after the last sample of the dead replica's clock.
+    cluster.simulation.run_for(40 * SECOND);
+    cluster.simulation.partition_machines(&machines[1..2]);
+    cluster.simulation.run_for(4 * SECOND);
+    cluster.simulation.heal_network();
+    let valid = spawn_transfer(&cluster, 120 * SECOND, Duration::ZERO);
+    cluster.simulation.run_for(60 * SECOND);
+    assert!(valid.is_finished(), "the operation waits for the operator to set the time");
+    assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
+}
+
 #[test]
 fn a_slow_clock_beside_a_dead_replica_does_not_hide_a_suspension() {
     for slow_index in [0, 1] {

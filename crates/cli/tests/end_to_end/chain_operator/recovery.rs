@@ -519,6 +519,32 @@ async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
     restore("earlier").expect_error(2, "DATA_EXISTS", "has made checkpoints since");
 }
 
+/// Expected failure. Delete `should_panic` with the fix.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restore keeps an aggregator that has passed the printed cut")]
+async fn known_issue_a34_a_restore_refuses_a_running_aggregator_that_has_advanced() {
+    let network = Network::start().await;
+    network.run(&format!("{BACK_UP} backup")).expect_json();
+    let restore = || network.run(&format!("{RESTORE} backup"));
+    network.lose_disks(list_replicas(AGGREGATOR));
+    network.kill_all_nodes();
+    network.add_aggregator_key();
+    let printed_cut = restore().expect_json()["cut_sequence"].as_u64().unwrap();
+    network.start_all_nodes();
+    network.accept_loss();
+    network.withdraw_manually(1).await;
+    let latest = network.client.get_network_status().await.unwrap().checkpoint.checkpoint;
+    assert!(latest.sequence > printed_cut);
+    network.run("add-key aggregator --key-file second.key --deployment .").expect_json();
+    let outcome = restore();
+    assert_ne!(
+        outcome.exit_code,
+        Some(0),
+        "the restore keeps an aggregator that has passed the printed cut"
+    );
+    outcome.expect_error(2, "DATA_EXISTS", "has made checkpoints since");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_cut_of_an_idle_network_follows_the_start_of_its_backup() {
     let network = Network::start().await;
