@@ -15,3 +15,5 @@ error, `status` reports `time_lag`, and `set-time` ends the wait.
 
 **Tests.** `a_fast_clock_beside_a_dead_replica_delays_no_operation` and the script both failed without the fix.
 `a_refused_operation_does_not_execute_after_its_record_expired_in_a_lost_history` now gets `EXPIRED` at once, so it has a second case with an undecided time, whose clock jumps after the replica has died.
+
+**Expected failure.** `known_issue_h15_a_clock_that_jumps_after_a_replica_has_died_delays_no_operation`. Trusting the earlier clock would let an expired operation execute in the other case above.

@@ -15,3 +15,8 @@ discards a sibling whose last key it knows as retired. If neither does, no repli
 **Cost.** Up to 132 bytes in a history. After two recoveries from copies of `deployment` that lack each other's key, one returned disk keeps its peers from restarting until it is moved away.
 
 **Tests.** `clocks_that_step_back_do_not_reverse_the_order_of_two_recoveries` and `two_recoveries_whose_keys_have_no_order_stop_the_group_and_name_no_replica`.
+
+**Open.** A review suspected that a follower's stale registry misorders siblings, and `known_issue_l27_a_follower_with_a_stale_registry_stops_an_earlier_sibling` confirms it for `decide_history`. No script has shown it.
+A follower that appends the first irrevocable entry before it learns the recovery's key, and then stops, stores the previous key as its last. With a current `deployment` that is the sibling's last key, so the
+group stops. With an older one, the sibling has retired it, and two of its disks run. That report equals the one of a group that lost two disks before a recovery, which is rightly discarded.
+A fix needs the key of each irrevocable entry from the state machine instead of the registry, and was not built.
