@@ -16,4 +16,8 @@ Irregular ones do, although they affect all replicas equally: a peer's probe pas
 | With 3 to 12 s | 30 | 2 |
 | Receive 2 bytes a millisecond on each connection, for 2 minutes | 46 | 7 |
 
+**Attempt.** In `watch_symptoms`, a leader that misses only gateways repeated the comparison with its peers and its own test once more before it handed over. The aggregator's count fell to 0 in
+the last four rows, and the other tests of `sick_leaders.rs` passed. It is not included: it came too late for a test on real processes, delays a needed handover by a probe, and leaves the
+lost throughput, which one run showed without any handover of the aggregator. It is the next thing to try.
+
 **Expected failure.** `known_issue_h10_starved_gateways_move_no_leader` is the fourth row. The lost throughput has only the script, which needs cores of its own.
