@@ -17,7 +17,7 @@ the marker of a restore now counts as advanced.
 
 **Not covered.** A replica that still runs, and a key that is added only after `host restore`. Both skip a documented step. The recovery then returns to the later cut, which `accept-loss` prints.
 
-**Test.** The end of `a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup`.
+**Test.** The end of `a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup`. Its last assertion fails without the rule for a lost log.
 
 **Open.** `known_issue_a34_a_restore_refuses_a_running_aggregator_that_has_advanced` is the expected failure. A running replica has locked its log. Refusing each one that has a next key was rejected,
 because it would fail the documented repetition of step 4 on a host that has started. Asking the replica needs a new call, which was not built. Without the key, the disk equals that of a valid late restore.

@@ -66,3 +66,4 @@ It had stopped starting from released data, and since then its empty disk had co
 
 It failed once, and neither its log nor the name of the failed check was kept. It passed all 60 checks in one earlier rerun, and in two on `78f06cc` with
 `--chain-count 3 --scenarios-per-second 20`. A third was stopped by its timeout while it checked the record. The seed does not fix the timing of real processes, so the cause is unknown.
+A later rerun, on a dev build with the fix of L34, passed all 60 checks too, over 37,086 calls and 84 faults. So did `buttonwood-simulation --recovery --seed 91731`.
