@@ -16,4 +16,4 @@ If the delayed update wins, the later command fails with `CHANGE_REFUSED`.
 
 **Not covered.** The two commands run in different copies of `deployment`, or the later one is a `deploy apply` that changes no checker.
 
-**Test.** That script, in CI. It fails without the fix.
+**Test.** That script, in CI. It fails without the fix. With `--copy` it is the expected failure of the first case.

@@ -19,6 +19,6 @@ Signatures are deterministic, so a node that is down and has the entry agrees.
 
 **Cost.** One more round of pushes, which takes 5 s if a node does not answer.
 
-**Not covered.** With an earlier copy, and no reachable node that knows the rotation, the command has no evidence of it. Such a node then stays stopped, as `docs/recovery.md` says.
+**Not covered.** With an earlier copy, and no reachable node that knows the rotation, the command has no evidence of it. Such a node then stays stopped, which `recovery_with_retired_operator_key.py --stopped-member` shows as an expected failure.
 
 **Tests.** Both scripts, in CI. They fail without the fixes. The tester's version of the second killed the command at a random time; this one makes a write fail.

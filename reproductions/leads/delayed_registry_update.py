@@ -2,10 +2,13 @@
 """Delays the request of a `pause-chain` that exits with 4 until a later `resume-chain` has succeeded.
 
 The first command's connections to the aggregator pass through a proxy. With --control the proxy discards the request.
+With --copy the second command runs in another copy of `deployment`.
 """
 
+import shutil
 import socket
 import subprocess
+import sys
 import threading
 import tomllib
 from contextlib import suppress
@@ -70,6 +73,9 @@ def test_delayed_update(network: Network, is_control: bool) -> tuple[bool, str]:
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
         raise HarnessError("the script needs its own network namespace; use run.py")
     network.create()
+    resume_directory = network.deployment
+    if "--copy" in sys.argv:
+        resume_directory = shutil.copytree(network.deployment, network.deployment.with_name("copy"))
     proxies = start_proxies(network)
     arguments = ["operator", "pause-chain", "1", "--deployment", network.deployment, "--timeout-seconds", "3"]
 
@@ -82,7 +88,7 @@ def test_delayed_update(network: Network, is_control: bool) -> tuple[bool, str]:
     # On a loaded machine, the command can time out at an earlier step.
     if not (withheld_records := wait_until(pause_chain, 90)):
         raise HarnessError("`pause-chain` has sent no update")
-    network.run_operator("resume-chain", 1)
+    network.run_checked("operator", "resume-chain", 1, "--deployment", resume_directory)
     if not is_control:
         for server, record, reply_event in withheld_records:
             reply_event.clear()

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Recovers with a copy of `deployment` from before a rotation of the operator's key, which a member's chain knows.
 
---control recovers with the current copy.
+--control recovers with the current copy. With --stopped-member the member returns only after `accept-loss`.
 """
 
 import shutil
 import socket
+import sys
 
 from network import HarnessError, Network, run_test, wait_until
 
@@ -17,7 +18,7 @@ def is_listening(address: str, port: int) -> bool:
 
 def test_retired_operator_key(network: Network, is_control: bool) -> tuple[bool, str]:
     network.create()
-    _, member_hosts = network.admit_member()
+    member_chain, member_hosts = network.admit_member()
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     old_copy = shutil.copytree(network.deployment, network.directory / "old-copy")
     network.run_operator("rotate-key", "operator")
@@ -29,6 +30,11 @@ def test_retired_operator_key(network: Network, is_control: bool) -> tuple[bool,
     public_key = network.restore_network("backup")
     if not is_control:
         network.run_operator("registry")
+    if "--stopped-member" in sys.argv:
+        network.run_operator("accept-loss", "--public-key", public_key)
+        network.restart_hosts(member_hosts)
+        balance = network.get_balance_or_error(member_chain, 0, 60)
+        return balance == 0, f"expected the member's chain to answer with balance 0; got {balance}"
     for name in member_hosts:
         network.start_host(name)
     if not wait_until(lambda: all(is_listening(name.removeprefix("at-"), 7000) for name in member_hosts), 60):
