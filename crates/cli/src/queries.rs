@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::listings::PageRequest;
-use buttonwood_client::messages::chain::Balances;
+use buttonwood_client::messages::chain::{Balances, MAX_BATCH_WALLETS};
 use buttonwood_client::messages::listing::MAX_PAGE_ITEMS;
-use buttonwood_client::{Client, ErrorCode, TransferQuery};
+use buttonwood_client::{ApiError, Client, ErrorCode, TransferQuery};
 use buttonwood_input::parse_token;
 use buttonwood_protocol::{Address, Amount, ChainId, Height, TransferId, encode};
 use clap::{Args, Subcommand};
@@ -100,8 +100,9 @@ async fn get_balances(
     }
     let registry = &client.get_registry();
     let token = token.map(|text| parse_token(&text, registry)).transpose()?;
+    let may_page = token.is_none() && addresses.len() <= MAX_BATCH_WALLETS;
     let balances = match client.get_balances(chain, addresses, token).await {
-        Err(error) if error.code == ErrorCode::RequestTooLarge && token.is_none() => {
+        Err(error) if error.code == ErrorCode::RequestTooLarge && may_page => {
             collect_balance_pages(client, chain, addresses).await?
         }
         result => result?,
@@ -117,17 +118,25 @@ async fn get_balances(
     Ok(json!({ "chain": chain.0, "height": balances.height.0, "balances": Vec::from_iter(rows) }))
 }
 
-/// For more balances than one reply holds. The height is that of the last page.
+/// For more balances than one reply holds. It fails unless all pages have the same height.
 async fn collect_balance_pages(
     client: &Client,
     chain: ChainId,
     addresses: &[Address],
 ) -> Result<Balances, Failure> {
     let mut balances = Balances { height: Height(0), wallets: vec![Vec::new(); addresses.len()] };
+    let mut first_height = None;
     for (address, holdings) in addresses.iter().zip(&mut balances.wallets) {
         let mut next = Some(PageRequest { size: Some(MAX_PAGE_ITEMS as u32), token: None });
         while let Some(request) = next {
             let (page, height) = client.list_balances(chain, *address, &request).await?;
+            if *first_height.get_or_insert(height) != height {
+                let message = format!(
+                    "the balances exceed one reply, and chain {chain} reached height {height} \
+                     between their pages; pass fewer addresses, or --token"
+                );
+                return Err(ApiError::new(ErrorCode::RequestTooLarge, message).into());
+            }
             holdings.extend(page.items);
             (next, balances.height) = (page.next, height);
         }

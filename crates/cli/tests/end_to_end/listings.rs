@@ -423,3 +423,14 @@ async fn incoming_transfer_is_found_behind_colliding_and_uncertified_exits() {
     };
     tokio::time::timeout(TIMEOUT, check_searches).await.unwrap();
 }
+
+#[tokio::test]
+async fn balance_refuses_more_addresses_than_one_height_covers() {
+    let network = Network::start().await;
+    let run_balance = |address_count: usize| {
+        let addresses = format!(" {}", network.bob.get_address()).repeat(address_count);
+        network.run(&format!("balance --chain 0{addresses}"))
+    };
+    run_balance(10_000).expect_json();
+    run_balance(10_001).expect_error(3, "REQUEST_TOO_LARGE", "10001");
+}
