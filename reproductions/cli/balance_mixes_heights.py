@@ -6,7 +6,6 @@ to the last while the command runs. The control passes 10,000 addresses.
 
 import time
 
-from addresses import generate_address
 from devnet import Devnet, HarnessError, collect_result, run_main
 
 MAX_BATCH_WALLETS = 10_000
@@ -16,11 +15,10 @@ TOTAL_BASE_UNITS = 100_000_000
 def run_test(is_control: bool) -> tuple[bool, str]:
     with Devnet(chain_count=2) as devnet:
         first, last = devnet.create_wallet("first.key"), devnet.create_wallet("last.key")
+        empty_wallet = devnet.create_wallet("empty.key")
         devnet.fund_wallet(first, 0, 0, 100)
         empty_count = MAX_BATCH_WALLETS - (2 if is_control else 1)
-        process = devnet.start_command(
-            "balance", "--chain", 0, first, *(generate_address() for _ in range(empty_count)), last
-        )
+        process = devnet.start_command("balance", "--chain", 0, first, *[empty_wallet] * empty_count, last)
         time.sleep(0.7)
         transfer = devnet.run_checked(
             "transfer", "--key", "first.key", "--chain", 0, "--to", last, "--token", "DEV0", "--amount", 100
