@@ -47,3 +47,6 @@ Accepting a column whose cells are all equal was rejected: `EUR` in every row st
 **Tests.** `an_unknown_column_is_refused_whatever_its_name_and_cells` has the inputs of both former expected failures. `a_file_with_an_unknown_column_is_paid_only_if_that_column_is_ignored` runs the command. The tests of the deleted heuristics are gone.
 
 `variants` wrote 60 forms of a payout file and 59 of an allocation file. None was misread: 47 and 29 gave the same result, and the others were refused with their cause. A file for two payers was refused in every form that kept its payers.
+
+A tester, a model, found two more refusals by the heuristics, which the closed rule ends: a payout's own results file (`cli/payout_refuses_own_results.py`), and a sorted file with an unnamed index column (`cli/sorted_payout_cannot_resume.py`).
+The second now needs `--ignore-column ""`, sorted or not. A results file that lacks some of its six columns needs the option for the others.

@@ -250,3 +250,25 @@ async fn a_settled_payout_is_reported_while_the_aggregator_is_down() {
     let report = network.run(&command).expect_json();
     assert!(report["settled_count"] == 2 && report["paid_earlier_count"] == 2, "{report}");
 }
+
+#[tokio::test]
+async fn a_running_payout_stops_once_its_destination_blocks_the_source() {
+    let network = start_slow_network().await;
+    let row = PayoutRow::from(network.build_output(1, ClaimMode::Automatic));
+    let (rows, options) = (vec![row; SLOW_ROW_COUNT], PayoutOptions::default());
+    let payout = Payout::new(&network.client, &network.alice, ChainId(0), &rows, options).unwrap();
+    let run = payout.look_up().await.unwrap();
+    let block_source = async {
+        while payout.count_rows(PaymentStatus::Sent) == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        network.run("policy set --chain 1 --key alice.key --block 0").expect_json();
+    };
+    let steps = tokio::time::timeout(2 * TIMEOUT, async { tokio::join!(run.pay(), block_source) });
+    let (result, ()) = steps.await.expect("the payout continues after the refusal");
+    assert!(
+        matches!(&result, Err(PayoutError::Api(error))
+            if error.is_retriable() && error.message.contains("blocks source chain 0")),
+        "{result:?}"
+    );
+}

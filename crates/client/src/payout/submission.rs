@@ -1,6 +1,7 @@
 //! Submits a payout's unpaid batches, within its chain's exit quota.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -12,6 +13,7 @@ use futures::future::join;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, timeout};
 
 use super::Payout;
 use super::expiry_markers::RunMarkers;
@@ -20,6 +22,10 @@ use super::plan::{Batch, MAX_BATCH_ROWS};
 const MAX_SUBMITTED_ROWS: usize = 10_000;
 /// The quota refills for all exits in flight within this time, so that none times out.
 const MAX_QUOTA_WAIT_SECONDS: u32 = 10;
+/// Bounds how long a destination that is down delays a part.
+const POLICY_RECHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a failed read, a destination's policy is not read again for this long.
+const POLICY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 fn needs_later_signing(error: &ApiError) -> bool {
     error.code == ErrorCode::Expired || error.find_refusal_time_ms().is_some()
@@ -63,7 +69,8 @@ impl Payout {
     }
 
     /// Passes each executed withdrawal to `sent_parts`. It starts no operation after the first error,
-    /// or once the aggregator's key of `key_version` is retired, and waits for those in flight.
+    /// or once the aggregator's key of `key_version` is retired, and waits for those in flight. A
+    /// destination's refusal stops only its own batches.
     pub(super) async fn submit_unpaid_batches(
         &self,
         (key_version, max_part_rows): (RegistryVersion, usize),
@@ -78,6 +85,7 @@ impl Payout {
         let part_size = if needs_single_row_marker { 1 } else { exit_limit };
         let splits_batch = batches.iter().any(|batch| batch.range.len() > part_size);
         let markers = &RunMarkers::new(splits_batch.then_some(part_size));
+        let (first_refusal, failed_reads) = (&Mutex::new(None), &Mutex::default());
         let submit_batch = |index: usize| async move {
             let batch = &batches[index];
             while let Some(offsets) = self.outcomes.find_unpaid_offsets(batch)
@@ -85,6 +93,12 @@ impl Payout {
                 && self.get_key_version() == key_version
             {
                 let max_row_count = exit_limit.min(max_part_rows).min(offsets.len());
+                let part = batch.build_part(offsets.start, max_row_count);
+                if let Some(error) = Box::pin(self.find_new_refusal(&part, failed_reads)).await {
+                    self.outcomes.record_error(part.range, &error);
+                    first_refusal.lock().get_or_insert(error);
+                    break;
+                }
                 match self
                     .submit_part(batch, offsets.start, max_row_count, markers, key_version)
                     .await
@@ -113,7 +127,32 @@ impl Payout {
         // Tokio's budget lets a task advance 128 futures a poll, and wakes the rest in reverse order.
         // Those in the middle would not advance until the payout ends, and would time out.
         unconstrained(submissions).await;
-        first_error.lock().take().map_or(Ok(()), Err)
+        first_error.lock().take().or(first_refusal.lock().take()).map_or(Ok(()), Err)
+    }
+
+    /// Returns the final error of a destination that no longer accepts `part`. One that does not
+    /// answer has accepted it earlier in this run. `failed_reads` has the time of each such read.
+    async fn find_new_refusal(
+        &self,
+        part: &Batch,
+        failed_reads: &Mutex<BTreeMap<ChainId, Instant>>,
+    ) -> Option<ApiError> {
+        let failed_at = failed_reads.lock().get(&part.destination).copied();
+        if part.destination == self.plan.source
+            || failed_at.is_some_and(|time| time.elapsed() < POLICY_RETRY_INTERVAL)
+        {
+            return None;
+        }
+        let payments = &self.plan.payments[part.range.clone()];
+        let check = self.client.check_destinations(self.plan.source, payments);
+        match timeout(POLICY_RECHECK_TIMEOUT, check).await {
+            Ok(Ok(())) => None,
+            Ok(Err(error)) if !error.is_retriable() => Some(error),
+            _ => {
+                failed_reads.lock().insert(part.destination, Instant::now());
+                None
+            }
+        }
     }
 
     /// Returns the part of `batch` at `offset` as it has executed, in this run or a concurrent one.

@@ -1,0 +1,46 @@
+"""A started payout is refused once its file is sorted, if its first column is an unnamed row index, as pandas writes.
+
+Chain 2 is stopped during the first run, which pays the other rows. The control does not sort the file.
+"""
+
+import os
+import signal
+
+import psutil
+from devnet import ALICE_KEY, Devnet, HarnessError, run_main
+
+
+def write_file(devnet, rows):
+    lines = [",destination,recipient,token,amount", *(",".join(map(str, row)) for row in rows)]
+    (devnet.directory / "payout.csv").write_text("\n".join(lines) + "\n")
+
+
+def run_test(is_control):
+    with Devnet(chain_count=3) as devnet:
+        recipient = devnet.create_wallet("recipient.key")
+        rows = [(index, index % 3, recipient, "DEV0", 50 - index) for index in range(6)]
+        write_file(devnet, rows)
+        payout = ["transfer", "--key", ALICE_KEY, "--chain", 0, "--file", "payout.csv", "--name", "january"]
+        payout += ["--ignore-column", ""]
+        prefix = str(devnet.directory / ".devnet/nodes/chain-2-")
+        children = psutil.Process(devnet.status["supervisor_pid"]).children()
+        replicas = [child for child in children if any(word.startswith(prefix) for word in child.cmdline())]
+        try:
+            for replica in replicas:
+                os.kill(replica.pid, signal.SIGSTOP)
+            first = devnet.run_command("--timeout-seconds", 3, *payout)
+        finally:
+            for replica in replicas:
+                os.kill(replica.pid, signal.SIGCONT)
+        if first.exit_code != 4 or first.report["settled_count"] != 4:
+            raise HarnessError(f"expected exit code 4 with 4 settled rows, got {first}")
+        write_file(devnet, rows if is_control else sorted(rows, key=lambda row: row[4]))
+        repeat = devnet.run_command(*payout)
+        print(repeat.report)
+        return (
+            repeat.exit_code == 0,
+            f"expected the repeat to pay the 2 remaining rows, got {repeat.describe_outcome()}",
+        )
+
+
+run_main(run_test, __doc__)
