@@ -7,7 +7,7 @@
 **Fix.** With [L21](L21-payout-ignores-columns.md), a column that names the recipient's side is compared with the row's destination, and more words name that side.
 Under a header that names neither side, such a column is still refused. It has both readings, and the other one pays rows twice.
 
-**Test.** `a_destination_column_is_compared_with_the_destination`.
+**Test.** `a_destination_column_is_compared_with_the_destination`. The later rule for unknown columns replaced that with `an_unknown_column_is_refused_whatever_its_name_and_cells`.
 
 ## Ordinary cells
 
@@ -19,7 +19,7 @@ other currencies. Under an unknown header, a number with two decimals is an amou
 
 A whole number that is a registered chain is still refused under an unknown header. `Dependents` = 2 and `Ziel` = 2 are the same input, and the second would be paid on the wrong chain.
 
-**Tests.** `flags_codes_times_and_amounts_in_other_columns_are_accepted` and `a_column_that_has_the_default_token_holds_no_other_text`. Both failed without the fix.
+**Tests.** `flags_codes_times_and_amounts_in_other_columns_are_accepted` and `a_column_that_has_the_default_token_holds_no_other_text`. Both failed without the fix. The later rule for unknown columns replaced that with `an_unknown_column_is_refused_whatever_its_name_and_cells`.
 
 ## Other currencies
 
@@ -28,4 +28,4 @@ cryptocurrencies. Under a header with a word for currency, any three or four cap
 
 **Cost.** A cell such as `ALL` or `BOB` is refused under an unknown header. **Not covered.** An unknown code under an unknown header.
 
-**Test.** `an_unlisted_currency_contradicts_the_default_token`, which failed without the fix.
+**Test.** `an_unlisted_currency_contradicts_the_default_token`, which failed without the fix. The later rule for unknown columns replaced that with `an_unknown_column_is_refused_whatever_its_name_and_cells`.

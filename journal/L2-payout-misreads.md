@@ -34,4 +34,4 @@ A third tester, a model, found that this refused customer numbers under `Sender 
 Under an ambiguous header, only the number of a registered chain now counts. Any header that names a chain, network or ledger is compared, unless it names the destination or a fee.
 A customer number that equals another registered chain is still refused, because it has both readings.
 
-**Tests.** `a_customer_number_that_is_no_registered_chain_is_ignored` and `an_unknown_chain_column_is_compared_with_the_source`.
+**Tests.** `a_customer_number_that_is_no_registered_chain_is_ignored` and `an_unknown_chain_column_is_compared_with_the_source`. The later rule for unknown columns replaced that with `an_unknown_column_is_refused_whatever_its_name_and_cells`.

@@ -17,4 +17,4 @@ may be the source of a local payment, so accepting "the source or the destinatio
 
 68 re-saved forms of a payout file (encodings, separators, number formats, title and total rows) gave no misread, nor did those of an allocation file.
 
-**Tests.** `a_contradicting_cell_is_refused_under_any_header`, `a_cell_under_an_unknown_header_must_agree_with_each_reading` and `ordinary_extra_columns_are_ignored`.
+**Tests.** `a_contradicting_cell_is_refused_under_any_header`, `a_cell_under_an_unknown_header_must_agree_with_each_reading` and `ordinary_extra_columns_are_ignored`. The later rule for unknown columns replaced that with `an_unknown_column_is_refused_whatever_its_name_and_cells`.

@@ -22,7 +22,7 @@ unknown header: that file is paid once, by the payer that the command names.
 
 `variants` wrote 68 forms of a payout file, 59 of an allocation file and 61 of a file for two payers. None was misread, and the last were all refused.
 
-**Tests.** `a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label` and `a_file_for_one_other_paying_chain_is_refused`. Both failed without the fix.
+**Tests.** `a_file_for_two_paying_chains_is_refused_for_both_under_any_header_and_label` and `a_file_for_one_other_paying_chain_is_refused`. Both failed without the fix. The later rule for unknown columns replaced that with `an_unknown_column_is_refused_whatever_its_name_and_cells`.
 
 ## After a retest
 

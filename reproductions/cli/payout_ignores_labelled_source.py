@@ -1,6 +1,6 @@
 """CLI-16: rows of another source chain are paid, if it is `1 (retail)` under `From`, or `1` under `Charge to`.
 
-One file has a local payment on each of two chains, and is run with each --chain. The control's header is `Source`.
+One file has a local payment on each of two chains, and is run with each --chain. The control has a file for each chain.
 """
 
 from devnet import ALICE_KEY, Devnet, run_main
@@ -16,10 +16,12 @@ def run_test(is_control):
         for index, (header, cells) in enumerate(COLUMNS.items()):
             recipient = devnet.create_wallet(f"recipient-{index}.key")
             rows = "".join(f"{cell};{chain};{recipient};DEV0;15\n" for chain, cell in enumerate(cells))
-            name = "Source" if is_control else header
-            (devnet.directory / "payouts.csv").write_text(f"{name};destination;recipient;token;amount\n{rows}")
+            (devnet.directory / "payouts.csv").write_text(f"{header};destination;recipient;token;amount\n{rows}")
             for chain in (0, 1):
-                devnet.run_command(
+                if is_control:
+                    text = f"destination;recipient;token;amount\n{chain};{recipient};DEV0;15\n"
+                    (devnet.directory / "payouts.csv").write_text(text)
+                (devnet.run_checked if is_control else devnet.run_command)(
                     "transfer", "--key", ALICE_KEY, "--chain", chain, "--file", "payouts.csv", "--name", index
                 )
             if (credit := sum(devnet.get_balance(chain, recipient, "DEV0") for chain in (0, 1)) // 10**6) > 30:

@@ -1,7 +1,7 @@
 //! `export`: downloads epochs to files, and continues an interrupted download.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -83,7 +83,7 @@ pub async fn run_export(
 ) -> Result<Value, Failure> {
     raise_open_file_limit();
     let client = connect(options).await?;
-    let jobs = list_jobs(&client, &arguments).await?;
+    let (jobs, mut closed_chains) = list_jobs(&client, &arguments).await?;
     jobs.iter().try_for_each(|job| check_overwrite(&job.path, Some(ProtectedKind::Export)))?;
     let download = StopSignals::install()?
         .run_until_signal(async { Ok(download_under_one_key(&client, &jobs).await) })
@@ -110,10 +110,10 @@ pub async fn run_export(
     };
     report["network"] = json!(client.get_network_id().to_string());
     let registry = client.get_registry();
-    let closed =
-        (0..registry.get_chain_count()).filter(|id| registry.is_chain_closed(ChainId(*id)));
-    if arguments.all_chains && closed.clone().count() > 0 {
-        report["closed_chains"] = closed.collect();
+    let chains = (0..registry.get_chain_count()).map(ChainId);
+    closed_chains.extend(chains.filter(|chain| registry.is_chain_closed(*chain)));
+    if arguments.all_chains && !closed_chains.is_empty() {
+        report["closed_chains"] = closed_chains.iter().map(|chain| chain.0).collect();
     }
     let Some((job, failure)) = failures.first() else { return Ok(report) };
     let failure = failure.clone().with_note(format_args!("{} was not written", job.path.display()));
@@ -121,7 +121,11 @@ pub async fn run_export(
     Err(if arguments.all_chains { failure.with_partial_report(report) } else { failure })
 }
 
-async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<Job>, Failure> {
+/// Also returns the chains that get no job because they are closed. They may reopen during the export.
+async fn list_jobs(
+    client: &Client,
+    arguments: &ExportArguments,
+) -> Result<(Vec<Job>, BTreeSet<ChainId>), Failure> {
     // A credit's exit was certified by an earlier checkpoint, so it lies within these heights.
     let status = match arguments.all_chains {
         true => Some(client.get_network_status().await?),
@@ -142,13 +146,9 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
         if let Some(last_height) = last_height {
             check_certified(client, chain, last_height).await?;
         }
-        return Ok(vec![Job {
-            chain,
-            base_height: get_base_height(chain),
-            last_height,
-            path,
-            marker_path: None,
-        }]);
+        let base_height = get_base_height(chain);
+        let job = Job { chain, base_height, last_height, path, marker_path: None };
+        return Ok((vec![job], BTreeSet::new()));
     }
     let directory = arguments.output_directory.as_ref().expect("--all-chains requires it");
     fs::create_dir_all(directory).with_action(format_args!("create {}", directory.display()))?;
@@ -180,7 +180,10 @@ async fn list_jobs(client: &Client, arguments: &ExportArguments) -> Result<Vec<J
     let answered = jobs
         .into_iter()
         .map(|job| async { (!is_closed_and_silent(client, job.chain).await).then_some(job) });
-    Ok(join_all(answered).await.into_iter().flatten().collect())
+    let jobs = Vec::from_iter(join_all(answered).await.into_iter().flatten());
+    let mut closed_chains = BTreeSet::from_iter(served.iter().map(|status| status.header.chain));
+    closed_chains.retain(|chain| jobs.iter().all(|job| job.chain != *chain));
+    Ok((jobs, closed_chains))
 }
 
 async fn is_closed_and_silent(client: &Client, chain: ChainId) -> bool {

@@ -40,6 +40,8 @@ pub struct Cluster {
     pub object_stores: Arc<Mutex<[Option<SimulatedObjectStore>; 3]>>,
     /// What each replica's registry lists from its next start on.
     pub aggregator_keys: Arc<Mutex<Vec<PublicKey>>>,
+    /// Whether a replica that starts waits for its address, which a clone may have.
+    pub has_clones: Arc<Mutex<bool>>,
     replicas: Vec<Slot<Replica<History>>>,
     operator: Slot<Endpoint>,
     network: TestNetwork,
@@ -76,6 +78,7 @@ impl Cluster {
             initialization_check: Arc::new(Mutex::new(Ok(()))),
             object_stores: Arc::default(),
             aggregator_keys: Arc::default(),
+            has_clones: Arc::default(),
             replicas: Vec::new(),
             operator: Slot::default(),
             network: network.clone(),
@@ -119,20 +122,22 @@ impl Cluster {
         let check = self.initialization_check.clone();
         let inputs = (self.network.clone(), self.settings.clone(), slot, check);
         let object_stores = self.object_stores.clone();
-        let aggregator_keys = self.aggregator_keys.clone();
+        let (aggregator_keys, has_clones) = (self.aggregator_keys.clone(), self.has_clones.clone());
         self.machines.push(self.simulation.add_machine(node.to_string(), move |host| {
             let store = object_stores.lock().unwrap()[index].clone();
             let host = host.with_object_store(store.map(|store| Arc::new(store) as _));
             let (network, settings, slot, check) = inputs.clone();
             *slot.lock().unwrap() = None;
             let aggregator_keys = aggregator_keys.lock().unwrap().clone();
+            let has_clones = *has_clones.lock().unwrap();
             async move {
                 let identity = DirectoryIdentity { network: network.network, node };
                 let directory = DataDirectory::open(&host, "data", identity).unwrap();
                 let endpoint = network.build_endpoint(host, node);
                 endpoint.set_aggregator_keys(aggregator_keys.into());
                 let address = network.records[&node].record.address.clone();
-                if endpoint.listen(&address).await.is_err() {
+                if let Err(error) = endpoint.listen(&address).await {
+                    assert!(has_clones, "cannot listen on {address}: {error}");
                     // A clone takes the address when its original has stopped.
                     let endpoint = endpoint.clone();
                     tokio::spawn(async move {

@@ -196,6 +196,7 @@ fn known_issue_r22_a_memory_snapshot_elects_nobody_while_the_leader_is_cut_off()
     cluster.commit_commands(0, 3);
     cluster.run_for_ms(1000);
     let disk = cluster.simulation.get_disk(cluster.machines[1]).copy();
+    *cluster.has_clones.lock().unwrap() = true;
     let snapshot = cluster.restart_with_latest_records(1, &disk);
     cluster.simulation.restart_process(cluster.machines[1]);
     cluster.wait_until(|cluster| {
