@@ -57,10 +57,24 @@ After each expiry marker, a run adopts the smallest marked size, and fails while
 
 **Tests.** `a_run_under_a_raised_quota_keeps_the_part_size_of_a_pending_run` and `a_run_under_a_lowered_quota_sends_no_row_while_a_larger_part_is_pending`.
 
+## After another retest
+
+An independent tester, a model, found two more.
+
+| Result | Cause | Fix |
+|---|---|---|
+| 150 payments for 100 rows (`cli/payout_overlaps_after_voided_quota.py`) | Single rows depended on a small quota in the registry, and the recovery had dropped that update | They depend only on the key's age |
+| `--repeat-of` refused a payout that had finished with recovery markers (`cli/payout_repeat_refused_after_recovery.py`) | It looked only for that payout's name guards | A paid row also counts, and the repeat restores those guards |
+
+**Cost.** On any source, a run that starts or continues within 6 minutes of a key change sends single rows. After a key change, so does a payout that starts while the object store withholds the certificates. The first gap below thus no longer needs a small quota.
+It still needs a key change, two pending runs and a recovery within minutes, where the fixed one needed one pending run.
+
+**Tests.** `a_pending_part_overlaps_no_later_run_if_the_recovery_dropped_its_quota`, and the end of `a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guards`.
+
 ## What stays open
 
 **A run within 6 minutes of a key change, and then a recovery.** Its single rows have no size marker, so they can overlap the pending part of a run from outside those minutes. A marker would close that for a rotation, but each rotation would then
-stop a running payout under a small quota for 5 minutes, and leave it at single rows. It would not help after two recoveries, which void the markers. Release 0.2.0 executes and reads no marker either.
+stop a running payout for 5 minutes, and leave it at single rows. It would not help after two recoveries, which void the markers. Release 0.2.0 executes and reads no marker either.
 
 **Another name, after a kill or with an empty wallet.** The recovery has voided the guards, and the pending row is the payout's only operation on the chain. Its id is a hash of the name, which the other run does not know, so it looks like any other withdrawal of that wallet.
 Its run cannot add a marker: it is dead, or has no base unit to send. A marker cannot be part of the row's operation, since a withdrawal has no output to its own chain. Ids without the name would pay every unfinished payout of 0.1.0 and 0.2.0 again.

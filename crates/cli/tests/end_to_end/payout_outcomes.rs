@@ -229,6 +229,12 @@ async fn a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guar
     assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
     let result = build_payout("june", [999, 2]).look_up().await.map(drop);
     assert!(matches!(result, Err(PayoutError::NameConflict(_))), "{result:?}");
+
+    let rows = format!("0,{recipient},{TOKEN},999base\n0,{recipient},{TOKEN},1base");
+    write_file(&network, "a.csv", format!("{HEADER}\n{rows}"));
+    let command = "transfer --key bob.key --chain 0 --file a.csv --name july --repeat-of june";
+    network.run(command).expect_json();
+    assert_eq!(client.get_balance(chain, recipient, TOKEN).await, Ok(Amount(2_000)));
 }
 
 #[tokio::test]

@@ -103,7 +103,15 @@ impl Payout {
             return refuse("a payout cannot repeat itself");
         }
         let name_guards = self.plan.build_name_guards(name);
-        if !matches!(self.look_up_guards(name_guards.clone()).await?, GuardState::Started { .. }) {
+        let ids = (0..self.plan.batches.len()).map(|index| self.plan.derive_batch_id(name, index));
+        let has_paid_row = || self.has_any_executed(ids.clone().collect());
+        let is_started = match self.look_up_guards(name_guards.clone()).await? {
+            GuardState::Started { .. } => true,
+            // A recovery may have voided the guards, and its wallet could not restore them.
+            GuardState::Absent => has_paid_row().await?,
+            GuardState::Conflicting => false,
+        };
+        if !is_started {
             return refuse("this wallet has no payout of that name with these rows");
         }
         let first_guards = self.plan.build_digest_guards(name, None);
@@ -111,8 +119,7 @@ impl Payout {
             return Ok(vec![name_guards, first_guards]);
         }
         // Its own predecessor is unknown, so only a paid row shows that it holds a position.
-        let ids = (0..self.plan.batches.len()).map(|index| self.plan.derive_batch_id(name, index));
-        match self.has_any_executed(ids.collect()).await? {
+        match has_paid_row().await? {
             true => Ok(Vec::new()),
             false => refuse(
                 "it has paid no row; run it again first, or name the latest payout that paid",

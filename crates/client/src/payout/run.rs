@@ -91,9 +91,9 @@ impl Payout {
         // This precedes the look-up of the rows, which then sees a part that it rules out.
         let key_recency = self.is_key_recent(key_version).await;
         let may_have_void_markers = !matches!(key_recency, Ok(false));
-        let may_have_orphaned_parts = may_have_void_markers && self.may_have_split_batches();
-        let max_part_rows = if may_have_orphaned_parts { 1 } else { MAX_BATCH_ROWS };
-        let read_error = key_recency.err().filter(|_| may_have_orphaned_parts);
+        // Whatever the quotas in the registry are, because a recovery can drop a small one.
+        let max_part_rows = if may_have_void_markers { 1 } else { MAX_BATCH_ROWS };
+        let read_error = key_recency.err();
         let needs_single_row_marker = read_error.is_some();
         // So does this, because a payout's own recovery markers follow one of its rows.
         let marker_conflict = self.find_marker_conflict().await?;

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{
-    Action, ChainId, OperationReceipt, Quota, RegistryChange, RegistryVersion, TransferId,
-};
+use buttonwood_protocol::{Action, ChainId, OperationReceipt, Quota, RegistryVersion, TransferId};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
@@ -47,25 +45,6 @@ impl Payout {
         let signed =
             self.wallet.sign_unchecked(&self.client, self.plan.source, transfer_id, action);
         self.client.submit(signed.await?).await
-    }
-
-    /// Returns whether the source has ever had a quota that splits a batch into parts.
-    pub(super) fn may_have_split_batches(&self) -> bool {
-        let (registry, source) = (self.client.get_registry(), self.plan.source);
-        let admitted_version = registry.get_chain(source).map(|record| record.admitted_version);
-        let genesis_quota =
-            self.client.get_genesis().chains.get(source.0 as usize).map(|it| it.quota);
-        let updates = registry.get_entries_after(RegistryVersion(0)).iter().map(|it| &it.update);
-        let quotas = updates.filter_map(|update| match update.change {
-            RegistryChange::SetChainQuota { chain, quota } if chain == source => Some(quota),
-            RegistryChange::AdmitChain { quota, .. }
-                if Some(update.version) == admitted_version =>
-            {
-                Some(quota)
-            }
-            _ => None,
-        });
-        quotas.chain(genesis_quota).any(|quota| compute_exit_limit(quota) < MAX_BATCH_ROWS)
     }
 
     /// Passes each executed withdrawal to `sent_parts`. It starts no operation after the first error,

@@ -181,6 +181,14 @@ async fn a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run() 
 }
 
 #[tokio::test]
+async fn a_pending_part_overlaps_no_later_run_if_the_recovery_dropped_its_quota() {
+    let (server, client, pending_row) = recover_with_pending_row().await;
+    build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();
+    client.submit(pending_row).await.unwrap();
+    assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+}
+
+#[tokio::test]
 async fn a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good() {
     let server = MockServer::start().await;
     let client = server.connect().await;
