@@ -241,7 +241,7 @@ async fn a_run_that_waits_for_credits_during_a_recovery_pays_its_rows_again() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         drop(lost);
-        while list_paid_amounts(&recovered).is_empty() {
+        while list_paid_amounts(&recovered).len() < 3 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
