@@ -31,3 +31,6 @@ and the first reservation then ended before the refill.
 The deadline now counts only lost refills: each exit moves it by the time that its refill takes. Clearing it whenever the bucket is not nearly full was rejected, because a few small
 withdrawals would then keep an unfunded reservation beside an idle quota. The longest gaps of six runs were 57, 63, 67, 67, 78 and 78 s, and the unfunded script's busy client waited 6.1 s.
 Test: `reservation_outlasts_another_clients_share_of_a_full_bucket`, which was the expected failure.
+
+That fix had a regression, which an independent tester, a model, showed with `hub/light_clients_extend_unfunded_reservation.py`: steady small exits moved the deadline of an unfunded wallet's
+reservation, and another client was refused for 84 s instead of 6. Exits now move it by at most one burst. Test: `steady_exits_prolong_a_reservation_by_at_most_one_burst`.

@@ -10,6 +10,7 @@ use buttonwood_protocol::{ChainId, Height, Registry, RegistryVersion, TokenId};
 use rayon::prelude::*;
 
 use crate::flows::widen_amount;
+use crate::saved_audit::is_closed_since;
 use crate::summary::find_registry_fork;
 use crate::{AuditError, Flow, SavedAudit, Total, tables};
 
@@ -104,19 +105,22 @@ pub fn reconcile_chains(audits: &mut [SavedAudit]) -> Result<Reconciliation, Aud
     reconcile_with_unstarted(audits, &[])
 }
 
-/// Like [`reconcile_chains`], if the certified height of each of `unstarted_chains` is 0. A closed
-/// one that was admitted after the genesis needs no audit, because its first header is empty.
+/// Like [`reconcile_chains`], if the certified height of each of `unstarted_chains` was 0 under its
+/// registry version. One that has been closed since, and was admitted after the genesis, needs no
+/// audit, because its first header is empty.
 pub fn reconcile_with_unstarted(
     audits: &mut [SavedAudit],
-    unstarted_chains: &[ChainId],
+    unstarted_chains: &[(ChainId, RegistryVersion)],
 ) -> Result<Reconciliation, AuditError> {
     audits.iter_mut().try_for_each(SavedAudit::save_verified)?;
     let registry = merge_registries(audits)?;
     let audits = Audits::from_iter(audits.iter().map(|it| (it.get_summary().header.chain, it)));
     let is_empty = |chain: ChainId| {
-        let record = registry.get_chain(chain).filter(|_| unstarted_chains.contains(&chain));
-        record
-            .is_some_and(|record| record.is_closed && record.admitted_version > RegistryVersion(0))
+        let is_unstarted = unstarted_chains
+            .iter()
+            .any(|(other, version)| *other == chain && is_closed_since(&registry, chain, *version));
+        let record = registry.get_chain(chain).filter(|_| is_unstarted);
+        record.is_some_and(|record| record.admitted_version > RegistryVersion(0))
     };
     let chains = (0..registry.get_chain_count()).map(ChainId);
     let (empty_chains, missing_chains) =

@@ -11,7 +11,7 @@ use buttonwood_audit::{
 };
 use buttonwood_client::{Client, ErrorCode, NetworkStatus, RetryPolicy};
 use buttonwood_deployment::raise_open_file_limit;
-use buttonwood_protocol::{ChainId, Height};
+use buttonwood_protocol::{ChainId, Height, RegistryVersion};
 use clap::{ArgGroup, Args, value_parser};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -126,6 +126,8 @@ async fn list_jobs(
     client: &Client,
     arguments: &ExportArguments,
 ) -> Result<(Vec<Job>, BTreeSet<ChainId>), Failure> {
+    // The status is read later, so its heights hold under this version too.
+    let known_version = client.get_registry().get_version();
     // A credit's exit was certified by an earlier checkpoint, so it lies within these heights.
     let status = match arguments.all_chains {
         true => Some(client.get_network_status().await?),
@@ -159,6 +161,7 @@ async fn list_jobs(
     for chain in skipped.iter().map(|status| status.header.chain) {
         print_notice(&format!("skipping chain {chain}, which runs other software"));
     }
+    let status_version = known_version.max(status.checkpoint.checkpoint.registry_version);
     let mut jobs = Vec::new();
     for header in served.iter().map(|status| &status.header) {
         let (chain, base_height) = (header.chain, get_base_height(header.chain));
@@ -167,7 +170,7 @@ async fn list_jobs(
         }
         let path = directory.join(format!("chain-{chain}-from-{}.export", base_height.next()));
         let marker_path = directory.join(format!("chain-{chain}-to-{}.pending", header.height));
-        fs::write(&marker_path, "")
+        fs::write(&marker_path, status_version.0.to_string())
             .with_action(format_args!("create {}", marker_path.display()))?;
         jobs.push(Job {
             chain,
@@ -199,6 +202,12 @@ pub fn parse_marker_name(path: &Path) -> Option<(ChainId, Height)> {
     let name = path.file_name()?.to_str()?.strip_suffix(".pending")?;
     let (chain, height) = name.strip_prefix("chain-")?.split_once("-to-")?;
     Some((chain.parse().ok()?, Height(height.parse().ok()?)))
+}
+
+/// Returns the registry version under which a marker's height was read, or 0 if it has none.
+pub fn read_marker_version(path: &Path) -> Result<RegistryVersion, Failure> {
+    let text = fs::read_to_string(path).with_action(format_args!("read {}", path.display()))?;
+    Ok(RegistryVersion(text.trim().parse().unwrap_or_default()))
 }
 
 /// The download itself would retry an uncertified `height` until the timeout.

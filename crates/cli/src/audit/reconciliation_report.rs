@@ -7,12 +7,12 @@ use buttonwood_audit::{
     reconcile_with_unstarted,
 };
 use buttonwood_client::ErrorCode;
-use buttonwood_protocol::{ChainId, Height, Registry, TokenId};
+use buttonwood_protocol::{ChainId, Height, Registry, RegistryVersion, TokenId};
 use clap::Args;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
-use super::export::parse_marker_name;
+use super::export::{parse_marker_name, read_marker_version};
 use super::run::{AuditRun, list_directory};
 use super::tables::{format_total, write_csv};
 use crate::arguments::GlobalOptions;
@@ -85,8 +85,11 @@ pub async fn run_reconciliation(
     let unexported = Vec::from_iter(unexported.map(|(chain, _)| *chain));
     let mut unfinished = Vec::new();
     for directory in arguments.export_files.iter().filter(|path| path.is_dir()) {
-        unfinished
-            .extend(list_directory(directory)?.iter().filter_map(|path| parse_marker_name(path)));
+        for path in list_directory(directory)? {
+            if let Some((chain, height)) = parse_marker_name(&path) {
+                unfinished.push((chain, height, read_marker_version(&path)?));
+            }
+        }
     }
     let chains = run.audit_chains(files).await?;
     let mut audits = Vec::from_iter(chains.into_iter().map(|chain| chain.audit));
@@ -153,17 +156,20 @@ pub async fn run_reconciliation(
 fn reconcile_run(
     audits: &mut [SavedAudit],
     unexported: &[ChainId],
-    unfinished: &[(ChainId, Height)],
+    unfinished: &[(ChainId, Height, RegistryVersion)],
 ) -> Result<Reconciliation, AuditError> {
     let has_epoch =
-        |chain| unfinished.iter().any(|(other, height)| *other == chain && height.0 > 0);
-    let unstarted = unfinished.iter().map(|(chain, _)| *chain).filter(|chain| !has_epoch(*chain));
+        |chain| unfinished.iter().any(|(other, height, _)| *other == chain && height.0 > 0);
+    let unstarted = unfinished
+        .iter()
+        .map(|(chain, _, version)| (*chain, *version))
+        .filter(|(chain, _)| !has_epoch(*chain));
     let mut result = reconcile_with_unstarted(audits, &Vec::from_iter(unstarted))?;
     for audit in audits {
         let header = &audit.get_summary().header;
         if unfinished
             .iter()
-            .any(|(chain, height)| *chain == header.chain && header.height < *height)
+            .any(|(chain, height, _)| *chain == header.chain && header.height < *height)
             || (unexported.contains(&header.chain) && !audit.has_final_header(&result.registry)?)
         {
             result.add_missing_chain(header.chain);

@@ -104,6 +104,19 @@ async fn a_closed_member_without_an_epoch_needs_no_export() {
     let report = reconcile_exports(&network, "exports --credits-of 2").expect_json();
     assert_eq!(report["credits"][0]["in_flight"], report["credits"][0]["exited"]);
 
+    // The chain could have run since that export.
+    let marker_path = network.directory.path().join("exports/chain-2-to-0.pending");
+    let earlier_marker = fs::read(&marker_path).unwrap();
+    for command in ["resume-chain", "close-chain"] {
+        network.run(&format!("operator --deployment . {command} 2")).expect_json();
+    }
+    export_all(&network, "exports").expect_json();
+    reconcile_exports(&network, "exports").expect_json();
+    let marker = fs::read(&marker_path).unwrap();
+    fs::write(&marker_path, earlier_marker).unwrap();
+    reconcile_exports(&network, "exports").expect_error(8, "RECONCILIATION_INCOMPLETE", "chain 2");
+    fs::write(&marker_path, marker).unwrap();
+
     // Without the export's record of that height, or with a higher one, the chain is missing.
     fs::write(network.directory.path().join("exports/chain-2-to-5.pending"), "").unwrap();
     for paths in ["exports", "exports/chain-0-from-1.export exports/chain-1-from-1.export"] {

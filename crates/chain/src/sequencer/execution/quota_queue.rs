@@ -33,14 +33,16 @@ struct Deadline {
     start: Instant,
     /// [`QuotaQueue::total_exit_count`] at `start`.
     start_exit_count: u64,
-    exits_per_second: u32,
+    quota: Quota,
 }
 
 impl Deadline {
     /// The refills that replace the exits since `start` are not lost, so their time does not count.
+    /// Only one burst is excused, or steady small exits would prolong an unfunded reservation.
     fn has_passed(self, total_exit_count: u64, now: Instant) -> bool {
-        let refill_time = Duration::from_secs(total_exit_count - self.start_exit_count)
-            .checked_div(self.exits_per_second);
+        let exit_count =
+            (total_exit_count - self.start_exit_count).min(self.quota.get_burst_exits());
+        let refill_time = Duration::from_secs(exit_count).checked_div(self.quota.exits_per_second);
         self.start + RESERVATION_TIMEOUT + refill_time.unwrap_or_default() <= now
     }
 }
@@ -116,11 +118,7 @@ impl QuotaQueue {
     /// that is nearly full, its refills are about to be lost, so the present reservations get a deadline.
     pub fn record_unused_quota(&mut self, free_count: u64, quota: Quota, now: Instant) {
         if free_count + u64::from(quota.exits_per_second) / 2 >= quota.get_burst_exits() {
-            let deadline = Deadline {
-                start: now,
-                start_exit_count: self.total_exit_count,
-                exits_per_second: quota.exits_per_second,
-            };
+            let deadline = Deadline { start: now, start_exit_count: self.total_exit_count, quota };
             for reservation in &mut self.reservations {
                 reservation.deadline.get_or_insert(deadline);
             }
@@ -249,6 +247,20 @@ mod tests {
         // The 350 exits take 3.5 s to refill.
         queue.record_refusal(ClientId(0), 400, QUOTA, now + RESERVATION_TIMEOUT);
         for (delay_ms, expected_count) in [(3_499, 400), (3_500, 0)] {
+            queue.remove_expired(now + RESERVATION_TIMEOUT + Duration::from_millis(delay_ms));
+            assert_eq!(queue.get_reserved_count(ClientId(1)), expected_count);
+        }
+    }
+
+    #[test]
+    fn steady_exits_prolong_a_reservation_by_at_most_one_burst() {
+        let (mut queue, now) = (QuotaQueue::default(), Instant::now());
+        queue.record_refusal(ClientId(0), 400, QUOTA, now);
+        queue.record_exits(ClientId(1), 400);
+        queue.record_unused_quota(350, QUOTA, now);
+        queue.record_exits(ClientId(2), 900);
+        queue.record_refusal(ClientId(0), 400, QUOTA, now + RESERVATION_TIMEOUT);
+        for (delay_ms, expected_count) in [(3_999, 400), (4_000, 0)] {
             queue.remove_expired(now + RESERVATION_TIMEOUT + Duration::from_millis(delay_ms));
             assert_eq!(queue.get_reserved_count(ClientId(1)), expected_count);
         }
