@@ -1,6 +1,7 @@
 //! A node's copy of the registry, extended from the aggregator when a later version turns up.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::GetRegistry;
@@ -32,6 +33,7 @@ struct Shared {
     aggregator: AggregatorClient,
     /// Yields whether the fetch succeeded.
     fetches: SharedFetch<bool>,
+    has_dropped_entries: AtomicBool,
 }
 
 fn set_operator_keys(endpoint: &Endpoint, registry: &Registry) {
@@ -51,7 +53,17 @@ impl RegistryCache {
             NodeId::Gateway(_) => MIN_GATEWAY_FETCH_INTERVAL,
             _ => MIN_FETCH_INTERVAL,
         });
-        Self(Arc::new(Shared { registry, endpoint, aggregator, fetches }))
+        let has_dropped_entries = AtomicBool::new(false);
+        Self(Arc::new(Shared { registry, endpoint, aggregator, fetches, has_dropped_entries }))
+    }
+
+    /// Returns whether a recovery has ever replaced registry entries that this node held.
+    pub fn has_dropped_entries(&self) -> bool {
+        self.0.has_dropped_entries.load(Ordering::SeqCst)
+    }
+
+    pub fn record_dropped_entries(&self) {
+        self.0.has_dropped_entries.store(true, Ordering::SeqCst);
     }
 
     /// Returns the latest version that this node knows.
@@ -80,6 +92,7 @@ impl RegistryCache {
     /// Adopts the result of [`Registry::find_successor`]. Versions then have another meaning, so the
     /// node must restart.
     pub(crate) fn adopt_successor(&self, successor: Registry) {
+        self.record_dropped_entries();
         self.0.registry.send_replace(Arc::new(successor));
     }
 

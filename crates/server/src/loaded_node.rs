@@ -10,7 +10,8 @@ use buttonwood_node::{
     Keyring, MembershipSync, NodeContext, start_announcements, start_membership_sync,
 };
 use buttonwood_protocol::{
-    ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, Registry, SecretKey, SignedNodeRecord,
+    ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, Registry, RegistryVersion, SecretKey,
+    SignedNodeRecord,
 };
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError};
@@ -22,8 +23,8 @@ use crate::ConfigErrorCode::{
 use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
 use crate::layout::{FORMER_ADDRESSES_FILE, get_added_key_file};
 use crate::membership_files::{
-    LEARNED_FILE, adopt_current_signatures, get_network_file_path, get_registry_path, read_learned,
-    read_registry, write_learned,
+    DROPPED_ENTRIES_FILE, LEARNED_FILE, adopt_current_signatures, get_network_file_path,
+    get_registry_path, read_learned, read_registry, write_learned,
 };
 use crate::object_store::{S3Store, read_credential_file};
 use crate::predecessors::{FormerAddresses, read_former_addresses, start_fencing};
@@ -39,6 +40,7 @@ pub struct LoadedNode {
     object_store: Option<Arc<S3Store>>,
     former_addresses: FormerAddresses,
     registry: Registry,
+    has_dropped_entries: bool,
     own_record: SignedNodeRecord,
     file: ConfigFile,
     state_directory: PathBuf,
@@ -162,6 +164,10 @@ impl LoadedNode {
             })?;
         let state_directory = state_directory.unwrap_or_else(|| file.resolve_path(Path::new("")));
         let learned = read_learned(&state_directory.join(LEARNED_FILE), network);
+        let mut entry_pairs =
+            registry.get_entries_after(RegistryVersion(0)).iter().zip(&learned.registry_entries);
+        let has_dropped_entries = entry_pairs.any(|(first, second)| first != second)
+            || state_directory.join(DROPPED_ENTRIES_FILE).exists();
         registry = registry.find_successor(&genesis, &learned.registry_entries).unwrap_or(registry);
         // The node pulls whatever it cannot restore.
         _ = registry.apply_later_entries(&learned.registry_entries);
@@ -214,6 +220,7 @@ impl LoadedNode {
             records,
             credential,
             signing_keys,
+            has_dropped_entries,
             own_record,
             former_addresses,
             file,
@@ -274,7 +281,15 @@ impl LoadedNode {
     ) -> Arc<MembershipSync> {
         let (host, network) = (context.get_host().clone(), self.config.network);
         let path = self.resolve_state_path(Path::new(LEARNED_FILE));
+        let marker_path = self.resolve_state_path(Path::new(DROPPED_ENTRIES_FILE));
+        let registry = context.registry.clone();
         start_membership_sync(context, keyring, move |learned| {
+            // Before `learned.bin` loses the dropped entries.
+            if registry.has_dropped_entries() {
+                let written = host.get_file_system().write_file_atomically(&marker_path, &[]);
+                written
+                    .map_err(|error| format!("cannot write {}: {error}", marker_path.display()))?;
+            }
             write_learned(&host, &path, network, &learned)
         })
     }
@@ -339,6 +354,9 @@ impl LoadedNode {
             self.genesis.clone(),
             self.registry.clone(),
         );
+        if self.has_dropped_entries {
+            context.registry.record_dropped_entries();
+        }
         start_announcements(&endpoint);
         let listening = endpoint.listen(&self.config.listen_address).await;
         listening

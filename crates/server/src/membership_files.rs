@@ -16,6 +16,8 @@ use crate::files::{LEARNED, REGISTRY};
 use crate::layout::REGISTRY_FILE;
 
 pub const LEARNED_FILE: &str = "learned.bin";
+/// An empty file, which exists once a recovery has replaced registry entries that the node held.
+pub const DROPPED_ENTRIES_FILE: &str = "dropped-entries";
 
 pub fn get_registry_path(node_records_path: &Path) -> PathBuf {
     get_network_file_path(node_records_path, REGISTRY_FILE)

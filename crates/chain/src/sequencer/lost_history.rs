@@ -72,6 +72,18 @@ async fn fetch_losses(chain: &Chain, view: &ChainView) -> Result<LossList, Inter
     Ok(list)
 }
 
+/// Returns whether an epoch with `timestamp_ms` precedes `loss`, given that its chain has no record of that
+/// loss. Release 0.2.0 wrote none, but under it a node whose registry had forked could not handle the loss.
+fn lacks_required_record(
+    loss: &AcceptedLoss,
+    first_recorded_version: Option<RegistryVersion>,
+    has_dropped_entries: bool,
+    timestamp_ms: u64,
+) -> bool {
+    first_recorded_version.is_some_and(|first| first <= loss.registry_version)
+        || has_dropped_entries && timestamp_ms < loss.accepted_at_ms
+}
+
 /// Returns the header at `height`, with the first of `losses` that followed it. A chain can miss several.
 async fn find_first_missed_loss(
     chain: &Chain,
@@ -87,10 +99,15 @@ async fn find_first_missed_loss(
     let Some(header) = Box::pin(header).await? else { return Ok(None) };
     let checkpoint = Box::pin(certificate).await?.map(|it| it.inclusion.checkpoint);
     let registry = chain.context.registry.get();
-    // A chain has no record of a loss that it handled under release 0.2.0.
+    let has_dropped_entries = chain.context.registry.has_dropped_entries();
     let is_unrecorded = |loss: &AcceptedLoss| {
-        first_recorded_version.is_some_and(|first| first <= loss.registry_version)
-            && recorded_version < Some(loss.registry_version)
+        recorded_version < Some(loss.registry_version)
+            && lacks_required_record(
+                loss,
+                first_recorded_version,
+                has_dropped_entries,
+                header.timestamp_ms,
+            )
     };
     // A recovery uses the versions of dropped registry entries again, so a lost epoch can have any.
     let loss = losses.iter().find(|loss| {
@@ -194,5 +211,23 @@ pub async fn report_certificate(chain: &Chain, height: Height) {
         let checkpoint = certificate.inclusion.checkpoint;
         // A halted chain repeats its recovery, and with it this call.
         _ = chain.context.aggregator.call(ReportCheckpoint { checkpoint }).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_of_release_0_2_0_voids_an_epoch_of_its_version_only_after_a_registry_fork() {
+        let registry_version = RegistryVersion(2);
+        let loss =
+            AcceptedLoss { cut_sequence: 1, cut_time_ms: 10, registry_version, accepted_at_ms: 50 };
+        for first_version in [None, Some(RegistryVersion(3))] {
+            assert!(lacks_required_record(&loss, first_version, true, 20));
+            assert!(!lacks_required_record(&loss, first_version, true, 60));
+            assert!(!lacks_required_record(&loss, first_version, false, 20));
+        }
+        assert!(lacks_required_record(&loss, Some(registry_version), false, 60));
     }
 }

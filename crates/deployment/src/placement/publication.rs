@@ -7,7 +7,7 @@ use buttonwood_runtime::Host;
 
 use super::PlacementEditor;
 use crate::files::{PUBLISHED_BUNDLE, SECRET_MODE, create_directory, get_parent, replace_file};
-use crate::membership_files::LEARNED_FILE;
+use crate::membership_files::{DROPPED_ENTRIES_FILE, LEARNED_FILE};
 use crate::{
     BundleContents, Deployment, DeploymentError, Enrollment, Files, LayoutVersion, OldData, layout,
     read_files,
@@ -30,7 +30,8 @@ pub(super) fn read_published(
 
 /// Returns whether a node writes `name`, in case it has been run from the deployment's own directory.
 pub(super) fn is_node_state(name: &str) -> bool {
-    [layout::DATA_DIRECTORY, LEARNED_FILE].contains(&name) || name.starts_with(layout::LOG_FILE)
+    [layout::DATA_DIRECTORY, LEARNED_FILE, DROPPED_ENTRIES_FILE].contains(&name)
+        || name.starts_with(layout::LOG_FILE)
 }
 
 impl PlacementEditor {
