@@ -36,8 +36,12 @@ checked for losses, and the aggregator refuses one that has missed the last. A s
 That costs 4 bytes in each submission, one log entry for each loss, and one more call at a sequencer's start if the registry has changed since its last certificate. The tests are
 `an_unreached_chain_discards_an_uncertified_epoch_that_has_the_version_of_the_loss` and `a_sequencer_that_has_missed_a_loss_gets_no_header_of_its_version_certified`.
 
+That caused a regression, which an independent tester, a model, showed with `leads/upgrade_executes_voided_operation.py`: if 0.2.0 itself had forked the registry, the upgrade executed a voided withdrawal.
+A node now keeps the file `dropped-entries` once it has dropped any, and only such a node compares the timestamp with a loss of 0.2.0. The test is
+`a_loss_of_release_0_2_0_voids_an_epoch_of_its_version_only_after_a_registry_fork`.
+
 **Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key.
-If 0.2.0 itself forked the registry, an uncertified epoch with a dropped version is kept, as 0.2.0 keeps it: it equals one that followed the loss.
+If 0.2.0 itself forked the registry, an uncertified epoch with a dropped version is judged by its timestamp, and is kept if the leading replica never held the dropped entries.
 
 **Test.** `an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again`.
 
