@@ -59,12 +59,13 @@ After each expiry marker, a run adopts the smallest marked size, and fails while
 
 ## After another retest
 
-An independent tester, a model, found two more.
+An independent tester, a model, found three more.
 
 | Result | Cause | Fix |
 |---|---|---|
 | 150 payments for 100 rows (`cli/payout_overlaps_after_voided_quota.py`) | Single rows depended on a small quota in the registry, and the recovery had dropped that update | They depend only on the key's age |
 | `--repeat-of` refused a payout that had finished with recovery markers (`cli/payout_repeat_refused_after_recovery.py`) | It looked only for that payout's name guards | A paid row also counts, and the repeat restores those guards |
+| A mistyped name paid every row again after a rerun, if the cut lay between the name guards and the digest guards (`cli/payout_digest_guards_stay_void.py`) | A paid row and a name guard were taken as proof of the digest guards | After a key change, a rerun reads them and executes the missing ones (`a_rerun_restores_the_digest_guards_if_a_recovery_kept_only_the_name_guards`) |
 
 **Cost.** On any source, a run that starts or continues within 6 minutes of a key change sends single rows. After a key change, so does a payout that starts while the object store withholds the certificates. The first gap below thus no longer needs a small quota.
 It still needs a key change, two pending runs and a recovery within minutes, where the fixed one needed one pending run.

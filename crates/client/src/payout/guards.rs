@@ -95,6 +95,20 @@ impl Payout {
         Ok(guard_lists)
     }
 
+    /// For a payout with a paid row and name guards: returns its digest guards if a recovery has
+    /// voided any. A conflict is no error, because a resumption may omit `repeat_of`.
+    pub(super) async fn find_void_position_guards(&self) -> Result<Vec<Vec<Guard>>, ApiError> {
+        let (plan, predecessor) = (&self.plan, self.options.repeat_of.as_ref());
+        let guards = plan.build_digest_guards(&plan.name, predecessor);
+        let ids = Vec::from_iter(guards.iter().map(|guard| guard.0));
+        let items =
+            self.client.prove_operations(plan.source, self.wallet.get_address(), &ids).await?;
+        let is_void = items.iter().any(Option::is_none)
+            && predecessor != Some(&plan.name)
+            && self.look_up_guards(guards.clone()).await? != GuardState::Conflicting;
+        Ok(Vec::from_iter(is_void.then_some(guards)))
+    }
+
     /// Returns the guards that give `name` the first position, unless another name holds that. A
     /// run that was killed after its name guards has left that position open to any name.
     async fn check_predecessor(&self, name: &PayoutName) -> Result<Vec<Vec<Guard>>, PayoutError> {

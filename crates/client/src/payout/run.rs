@@ -146,7 +146,8 @@ impl Payout {
         // A paid row shows that the payout has its position, so a resumption needs no `repeat_of`.
         let has_position = paid_row_count > 0 && guard_time_ms.is_some();
         let position_guards = match has_position {
-            true => Vec::new(),
+            true if key_version == RegistryVersion(0) => Vec::new(),
+            true => self.find_void_position_guards().await?,
             false => self.check_position(paid_row_count > 0).await.map_err(explain_error)?,
         };
         let absent_status =

@@ -189,6 +189,19 @@ async fn a_pending_part_overlaps_no_later_run_if_the_recovery_dropped_its_quota(
 }
 
 #[tokio::test]
+async fn a_rerun_restores_the_digest_guards_if_a_recovery_kept_only_the_name_guards() {
+    let (server, client, pending_row) = recover_with_pending_row().await;
+    // The naming marker precedes the name guards, and the expiry marker follows the digest guards.
+    let mut operations = record_guards_and_markers(Quota::default()).await;
+    operations.truncate(operations.len() / 2);
+    certify_after(&server, Duration::ZERO, operations);
+    client.submit(pending_row).await.unwrap();
+    build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();
+    pay_under_another_name(&client).await;
+    assert_eq!(list_paid_amounts(&server), [2, 1, 3]);
+}
+
+#[tokio::test]
 async fn a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good() {
     let server = MockServer::start().await;
     let client = server.connect().await;
