@@ -155,6 +155,22 @@ async function writeLine(file: FileHandle, offset: number, line: string): Promis
   return offset + bytes.length;
 }
 
+/**
+ * Throws if `connectClient` returns a registry that contradicts that of `client`, which then rejects
+ * every response. The feed never adopts that registry, because a retired key may have signed it. A
+ * failed connection decides nothing: the next error repeats it.
+ */
+async function checkRegistry(client: Client, connectClient: () => Promise<Client>): Promise<void> {
+  const newClient = await connectClient().catch(() => undefined);
+  const index = client.registry.encodedEntries.findIndex((known, index) => {
+    const served = newClient?.registry.encodedEntries[index];
+    return served !== undefined && Buffer.compare(served, known) !== 0;
+  });
+  if (index < 0) return;
+  const reason = `registry entry ${index + 1} is not the one that was read before; a recovery may have discarded that one, and epochs of the journal`;
+  throw new ButtonwoodError("HISTORY_CHANGED", reason);
+}
+
 function formatJson(value: object): string {
   return JSON.stringify(value, (_, item: unknown) =>
     typeof item === "bigint" ? String(item) : item,
@@ -164,7 +180,9 @@ function formatJson(value: object): string {
 async function runFeed(): Promise<never> {
   const { urls, network: networkId, chain, walletsFile, journalFile } = readOptions();
   const wallets = await readWallets(walletsFile);
-  const client = await Client.connect({ urls, networkId, fetch: createNetworkFetch(networkId) });
+  const connectClient = () =>
+    Client.connect({ urls, networkId, fetch: createNetworkFetch(networkId) });
+  const client = await connectClient();
   const network = client.registry.networkId;
   const journal = await openJournal(journalFile);
   const linePrefix = `${formatJson({ network, chain }).slice(0, -1)},`;
@@ -204,6 +222,7 @@ async function runFeed(): Promise<never> {
     } catch (error) {
       if (!(error instanceof ButtonwoodError && error.retriable)) throw error;
       console.error(error.message);
+      await checkRegistry(client, connectClient);
     }
   }
 }

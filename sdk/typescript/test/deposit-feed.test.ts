@@ -8,12 +8,18 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { runProgram, startDevnet } from "@buttonwood/test-support/devnet";
 import { waitUntil } from "@buttonwood/test-support/wait";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { hex } from "@scure/base";
 import { type Action, Client, type OperationReceipt, Wallet } from "../src/index.js";
+import { buildStatement, Domain } from "../src/protocol/hashes.js";
+import { registryEntryCoder, registryUpdateCoder } from "../src/protocol/schema.js";
 import {
   buildWithdrawal,
+  createProxyHandler,
   generateAddress,
   readAliceSecretKey,
   requireReceipts,
+  startServer,
 } from "./support.js";
 
 const KILL_COUNT = 8;
@@ -31,10 +37,10 @@ const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
 const walletsFile = join(devnet.temporaryDirectory, "wallets.txt");
 const journalFile = join(devnet.temporaryDirectory, "deposits.jsonl");
 
-function listFeedArguments(chain: number): string[] {
+function listFeedArguments(chain: number, urls = devnet.urls): string[] {
   return [
     ...[FEED_SCRIPT, "--network", devnet.networkId, "--chain", String(chain)],
-    ...devnet.urls.flatMap((url) => ["--url", url]),
+    ...urls.flatMap((url) => ["--url", url]),
     ...["--wallets-file", walletsFile, "--journal-file", journalFile],
   ];
 }
@@ -253,4 +259,46 @@ test("the feed never overwrites another feed's complete line", async () => {
   await client.submit(await client.signAction(alice, 1, action));
   await exited;
   assert.equal((await readCompleteLines()).at(-1), otherLine);
+});
+
+test("the feed stops if a registry entry that it has read is replaced", async (context) => {
+  await client.refreshRegistry();
+  const change = { kind: "setChainActive", chain: 0, isActive: true } as const;
+  const update = { version: client.registry.version + 1, change };
+  const operatorKey = await readFile(join(devnet.directory, "operator/operator.key"), "utf8");
+  const statement = buildStatement(
+    Domain.registryUpdate,
+    hex.decode(devnet.networkId),
+    registryUpdateCoder.encode(update),
+  );
+  const signature = ed25519.sign(statement, hex.decode(operatorKey.trim()));
+  let lostEntries = [registryEntryCoder.encode({ ...update, signature, retirement: undefined })];
+  const handler = createProxyHandler(devnet, (upstream) => ({
+    async getNetworkInfo(request) {
+      const info = await upstream.getNetworkInfo(request);
+      info.encodedRegistryEntries.push(...lostEntries);
+      return info;
+    },
+  }));
+  const feedArguments = listFeedArguments(1, [await startServer(context, handler)]);
+  const recipient = await generateAddress();
+  await writeFile(walletsFile, recipient);
+  await writeFile(journalFile, "");
+  const feed = runProgram(process.execPath, feedArguments, { timeout: 180_000 });
+  const exited = assert.rejects(
+    feed,
+    new RegExp(`HISTORY_CHANGED: registry entry ${update.version} `),
+  );
+  const action = { kind: "transfer", recipient, token: "1:0", amount: 1n } as const;
+  await client.submit(await client.signAction(alice, 1, action));
+  await waitUntil("the first deposit", async () => (await readDeposits()).length === 1);
+
+  // As in a recovery, a rotation of the aggregator's key reuses the lost entry's version.
+  lostEntries = [];
+  const key = await devnet.runCommand("add-key", "aggregator", "--key-file", "recovery.key");
+  const { public_key: publicKey } = key as { public_key: string };
+  await devnet.runCommand("operator", "rotate-key", "aggregator", "--public-key", publicKey);
+  await client.submit(await client.signAction(alice, 1, action));
+  await exited;
+  assert.equal((await readDeposits()).length, 1);
 });
