@@ -15,6 +15,15 @@ for 2 s after a client has seen the rotation, which is the sequencer's lease. `a
 covers a rotation that nobody publishes. The SDK still reports such an answer as `UNAVAILABLE` for 20 s. That hides nothing from `retriable_errors`,
 because no scenario of the benchmark rotates the aggregator's key.
 
+**Open.** Seed 500640 on e35e78a showed such an answer 8 s after a rotation whose command was killed, while the aggregator had no leader. Gateways also renew the lease, and they can have missed the rotation too.
+That cause is inferred from the seed's log; `known_issue_r5_a_chain_without_the_aggregator_serves_no_certificate_without_its_proof` shows the mechanism. A chain that knew the rotation could not fetch the proof either, so the client gets
+a retriable error in both cases. Ending the gateways' renewal would stop all reads during an outage of the aggregator. The simulation's check is unchanged, and still fails on such seeds.
+
+## A wrong check of waiting requests
+
+Seed 500186 on e35e78a failed because the check after an undecided expiry took a follower's `NOT_SEQUENCER` for a waiting request. Some calls go once to a random replica, and that answer named the sequencer.
+The check now skips only such redirects.
+
 ## R6: time, corruption and overload
 
 | Before | Now |

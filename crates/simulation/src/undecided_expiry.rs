@@ -9,6 +9,7 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::{GetNetworkStatus, SetTime};
 use buttonwood_messages::chain::ChainRequest;
 use buttonwood_messages::health::NetworkProblemKind;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Action, Amount, GroupId};
 use buttonwood_transport::testing::list_replicas;
 use tokio::time::sleep;
@@ -86,7 +87,13 @@ fn check_waiting_requests(cluster: &mut Cluster, median_offset_ms: i64) {
         ..now_ms.saturating_add_signed(median_offset_ms) + RETRY_WINDOW_MS;
     let (history, mut is_any_waiting) = (cluster.history.lock(), false);
     for call in history.calls.iter().filter(|call| call.answered_at_ms >= since_ms) {
-        let error = call.list_errors().into_iter().find(|error| error.is_retriable());
+        // Some calls go to a random replica once. A follower that names the sequencer delays nothing.
+        let is_redirect =
+            |error: &ApiError| error.code == ErrorCode::NotSequencer && error.sequencer.is_some();
+        let error = call
+            .list_errors()
+            .into_iter()
+            .find(|error| error.is_retriable() && !is_redirect(error));
         let is_undecided = matches!(&call.request, ChainRequest::SubmitOperations(request)
             if request.operations.iter().any(|signed| undecided_ms.contains(&signed.operation.valid_until_ms)));
         assert!(

@@ -256,6 +256,33 @@ mod tests {
         }
     }
 
+    /// Expected failure. Delete `should_panic` with the fix.
+    #[test]
+    #[should_panic(expected = "the source whose claims took no space is stopped")]
+    fn known_issue_s22_growth_is_charged_to_the_source_that_caused_it() {
+        let space =
+            DiskSpace { size_bytes: 10_000_000, available_bytes: 800 * STORED_CLAIM_BYTES * 8 };
+        let mut baseline = None;
+        GrowthBaseline::assess_disk(&mut baseline, space, 0);
+        let (mut tracker, mut budget) =
+            (FlushTracker::default(), baseline.unwrap().compute_claim_budget(space, 0));
+        // Each row is one flush: its source, its claim count and the replica's size after it.
+        for (source, claim_count, size_count) in [(1, 5000, 0), (2, 500, 500)] {
+            (0..claim_count)
+                .for_each(|_| budget.record_claim(ChainId(source), Some(source.into())));
+            let mut flushed =
+                baseline.unwrap().compute_claim_budget(space, size_count * STORED_CLAIM_BYTES);
+            flushed.merge_counts(&budget);
+            tracker.update_budget(&mut flushed, Some(source.into()));
+            budget = flushed;
+        }
+        assert!(
+            !budget.is_exceeded_by(ChainId(1)),
+            "the source whose claims took no space is stopped"
+        );
+        assert!(budget.is_exceeded_by(ChainId(2)));
+    }
+
     #[test]
     fn flush_of_a_lagging_replica_does_not_measure_later_claims() {
         assert!(is_stopped_after_flush(6, 0));

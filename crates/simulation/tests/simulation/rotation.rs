@@ -317,3 +317,27 @@ fn an_idle_chain_that_missed_a_rotation_serves_retirement_proofs_once_its_lease_
     let registry = build_registry(&settle_and_check(&mut cluster));
     certificate.verify(&registry, &CheckpointCache::default()).unwrap();
 }
+
+/// Expected failure. The gateways, which renew the chain's lease, have missed the rotation too.
+#[test]
+#[should_panic(expected = "the certificate lacks its retirement proof")]
+fn known_issue_r5_a_chain_without_the_aggregator_serves_no_certificate_without_its_proof() {
+    let mut cluster = Cluster::start(Configuration::new(21));
+    let bundle = create_bundle(&mut cluster);
+    // This rotation is not published to the nodes.
+    rotate_key(&mut cluster);
+    let machines = cluster.list_machines(&list_replicas(GroupId::Aggregator));
+    machines.iter().for_each(|machine| cluster.simulation.set_paused(*machine, true));
+    cluster.simulation.run_for(2 * HISTORY_LEASE_DURATION);
+    let call = GetCertificate { height: Some(bundle.source.height) };
+    let result = cluster.run_as_operator("reading a certificate", |client| async move {
+        client.call_chain(SOURCE, Target::Leader, call).await
+    });
+    match result {
+        Ok(certificate) => assert!(
+            !certificate.inclusion.retirement_proof.is_empty(),
+            "the certificate lacks its retirement proof"
+        ),
+        Err(error) => assert!(error.is_retriable(), "{error}"),
+    }
+}

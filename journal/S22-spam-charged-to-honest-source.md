@@ -1,0 +1,11 @@
+# S22: on a low disk, spam is charged to an honest source
+
+**Found by** an independent tester, a model, with `stress/spam_charged_to_honest_source.py`. **Open.**
+
+**Symptom.** Chain 0 had sent 360,000 exits that the object store had taken off the disk. Chain 2 then spammed within its quota. Chain 0's claims stopped, and the spammer got 70,000 to 77,000 instead of 38,000.
+
+**Cause.** [The fix of H96](H96-claim-estimate-stops-source.md) splits the measured growth by each source's claims since the disk became low, not by those of each flush.
+
+**Why that fix stays.** Without it, the honest source stops earlier, with no spam at all. Charging each flush to its own claims needs a charge for each source that the replicas merge, and the bug was found too late to test that.
+
+**Expected failure.** `known_issue_s22_growth_is_charged_to_the_source_that_caused_it`.
