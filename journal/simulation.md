@@ -188,6 +188,15 @@ At `cd534d4`.
 With these changes, the product of `692296d` passes the 10,000 seeds from 9700000, and 500 placement seeds from 9800000. They had 227 disk losses beside a corrupt
 peer, and one disk was put back. The first 4,500 ran before `a9fc728` narrowed that condition, so the 500 that include that seed ran again, with the same result.
 
+## Two failures of recovery seeds
+
+At `e35e78a`.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 500261 | A product bug, [H120](H120-marker-outlasts-catch-up.md) | None. The seed still fails. |
+| 500332 | The check. While an expiry is undecided, each retry makes the chain seal an epoch, here nine a second. Followers apply every 500 ms, so no poll found three equal header hashes. All three were advancing. | During that wait, each replica must reach the latest certified height, and have the certified header at its own height. The comparison at the end of the run is unchanged. |
+
 ## Not covered
 
 - The SDKs, streams, and TLS on the public port.

@@ -29,10 +29,25 @@ type Epochs = Vec<Vec<CertifiedEpoch>>;
 /// Claims the open exits that no relayer delivers, waits for the others and for the replicas
 /// of each group to become identical, and returns the outcome. The cluster must be healthy.
 pub fn settle_transfers(cluster: &mut Cluster) -> Outcome {
+    settle_with_activity(cluster, ChainActivity::Idle)
+}
+
+/// Whether the chains stop sealing epochs once every exit is credited.
+#[derive(Clone, Copy)]
+pub(crate) enum ChainActivity {
+    Idle,
+    /// Followers apply late, so a chain's replicas may never report the same height.
+    Sealing,
+}
+
+pub(crate) fn settle_with_activity(cluster: &mut Cluster, activity: ChainActivity) -> Outcome {
     let epochs = cluster.run_as_operator("crediting every exit", credit_exits);
     for group in cluster.list_groups() {
         let description = format!("making the replicas of {group} identical");
         cluster.run_as_operator(&description, move |client| async move {
+            if let (GroupId::Chain(chain), ChainActivity::Sealing) = (group, activity) {
+                return wait_for_certified_headers(&client, chain).await;
+            }
             let mut target_index = None;
             while !are_replicas_identical(&client, group, &mut target_index).await {
                 sleep(POLL_INTERVAL).await;
@@ -138,6 +153,26 @@ async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
                 false => epochs.extend(page),
             }
         }
+    }
+}
+
+/// Waits until each replica of `chain` has applied the latest certified height, and requires that its
+/// header is the one that is certified at its own height.
+async fn wait_for_certified_headers(client: &Client, chain: ChainId) {
+    let get_header = async |height| {
+        let certificate = client.retry_call(chain, GetCertificate { height }).await;
+        certificate.expect("a committed epoch has a certificate").header.clone()
+    };
+    let target_height = get_header(None).await.height;
+    for index in 0..REPLICA_COUNT {
+        let status = loop {
+            match client.call_chain(chain, Target::Replica(index), GetReplicaStatus).await {
+                Ok(status) if status.committed_height >= target_height => break status,
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        };
+        let header = get_header(Some(status.committed_height)).await;
+        assert_eq!(status.header_hash, header.compute_hash(), "the header of {}", status.node);
     }
 }
 

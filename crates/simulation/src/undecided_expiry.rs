@@ -15,7 +15,8 @@ use buttonwood_transport::testing::list_replicas;
 use tokio::time::sleep;
 
 use crate::cluster::TASK_TIMEOUT;
-use crate::{ClockFaults, Cluster, Workload, get_token, settle_transfers};
+use crate::settlement::{ChainActivity, settle_with_activity};
+use crate::{ClockFaults, Cluster, Workload, get_token};
 
 /// Clocks that are this close to the true time never need the operator.
 const MAX_UNAIDED_ERROR_MS: u64 = 2_000;
@@ -58,7 +59,8 @@ pub fn resolve_undecided_expiries(
             assert_eq!(client.submit_operations(operations).await.len(), 1, "on chain {chain}");
         }
     });
-    settle_transfers(cluster);
+    // Each retry of an undecided operation causes an epoch, whose certificate brings a later time.
+    settle_with_activity(cluster, ChainActivity::Sealing);
 
     cluster.log_action(format_args!("correcting the aggregator's clocks"));
     machines.iter().for_each(|machine| cluster.simulation.set_clock_offset_ms(*machine, 0));
