@@ -1,13 +1,14 @@
 //! Beyond the fault model: all three replicas of a group are restored from an old backup.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::aggregator::GetNetworkStatus;
 use buttonwood_messages::chain::{SubmitClaim, SubmitOperations};
 use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
-use buttonwood_replication::{RESTORE_MARKER_FILE, get_replica_status, initialize_group};
+use buttonwood_replication::{RESTORE_MARKER_FILE, Role, get_replica_status, initialize_group};
 use buttonwood_runtime::FileSystem;
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::checks::list_violations;
@@ -240,6 +241,48 @@ fn the_aggregator_signs_on_if_its_leader_dies_while_an_empty_replica_catches_up(
     cluster.simulation.set_blocking_delay_ms(machine, 0..=0);
     create_bundle(cluster);
     assert_eq!(read_halt(cluster), None);
+}
+
+/// A follower loses its disk. `delay` after it reports that it has caught up, the other follower loses
+/// its disk, and the group restarts.
+fn assert_no_halt_after_consecutive_disk_losses(delay: Duration) {
+    let (cluster, group) = (&mut Cluster::start(Configuration::new(9)), GroupId::Aggregator);
+    cluster.simulation.run_for(2 * SECOND);
+    let (leader, mut followers) = (cluster.wait_for_leader(group), list_replicas(group));
+    followers.retain(|node| *node != leader);
+    let (emptied, machines) = (followers[0], cluster.list_machines(&followers));
+    cluster.simulation.replace_disk(machines[0], &SimulatedDisk::default());
+    cluster.restart_machine(machines[0]);
+    // Removing the marker of an empty disk then takes longer than reading the status.
+    cluster.simulation.set_blocking_delay_ms(machines[0], 500..=500);
+    cluster.run_as_operator("waiting for the replica to catch up", move |client| async move {
+        while !get_replica_status(&client.endpoint, emptied).await.is_ok_and(|status| {
+            matches!(status.role, Role::Follower { leader: Some(_) })
+                && status.last_log_index.is_some()
+        }) {
+            tokio::time::sleep(SECOND / 100).await;
+        }
+    });
+    if !delay.is_zero() {
+        cluster.simulation.run_for(delay);
+    }
+    cluster.simulation.replace_disk(machines[1], &SimulatedDisk::default());
+    for machine in list_aggregator_machines(cluster) {
+        cluster.restart_machine(machine);
+    }
+    cluster.simulation.set_blocking_delay_ms(machines[0], 0..=0);
+    assert_eq!(read_halt(cluster), None, "the aggregator halted after consecutive disk losses");
+}
+
+#[test]
+fn the_aggregator_signs_on_after_a_second_disk_loss_seconds_after_the_catch_up() {
+    assert_no_halt_after_consecutive_disk_losses(5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the aggregator halted after consecutive disk losses")]
+fn known_issue_h120_the_aggregator_signs_on_after_a_second_disk_loss_just_after_the_catch_up() {
+    assert_no_halt_after_consecutive_disk_losses(Duration::ZERO);
 }
 
 #[test]
