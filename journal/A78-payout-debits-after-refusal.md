@@ -11,3 +11,6 @@
 **Not covered.** If the policy cannot be read within 1 s, the run continues on its earlier reading, as before. Stopping would end a long payout at each election of a destination. A refused exit stays claimable.
 
 **Test.** `a_running_payout_stops_once_its_destination_blocks_the_source`.
+
+**Open.** An independent tester, a model, showed that a failed read ignores the last policy that the run has read: 100 rows of a refused token were debited once the destination stopped answering. The client's cache
+keeps a failed read instead of the last policy, so a fix needs the run's own copy for each destination. It was found too late to test one. Expected failure: `cli/payout_forgets_refusal.py`, in CI.

@@ -82,3 +82,13 @@ Its run cannot add a marker: it is dead, or has no base unit to send. A marker c
 Refusing each payout that has a row equal to a payment since the last recovery would refuse ordinary repeats for ever.
 
 The `known_issue_l30_*` tests are the expected failures.
+
+## An old backup, and a mistaken `--repeat-of`
+
+Independent testers, which were models, found two more cases.
+
+`cli/payout_pays_twice_after_old_backup.py` paid 150 of 100 rows, and both runs exited 0. The first epoch after a recovery keeps the cut's timestamp, so with a backup of over 6 minutes the recovery looked old,
+and the run sent no single rows. Its age now counts from that epoch's checkpoint. Test: `a_recovery_is_recent_although_its_first_epoch_has_the_timestamp_of_an_old_cut`.
+
+Restoring void digest guards caused `cli/payout_rerun_takes_next_position.py`: a rerun with a mistaken `--repeat-of` took a vacant position, and no later payout of those rows was possible.
+A rerun now restores only the first position. **A payout with `--repeat-of` whose cut lies between its name and digest guards therefore stays open** to another name with the same `--repeat-of`. That case has no test.

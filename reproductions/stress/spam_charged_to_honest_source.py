@@ -3,7 +3,7 @@
 One replica of chain 1 has a 1 GiB disk with 100 MiB left, of which another file then takes 15. Chain 0 sends chain 1
 360,000 exits, which the object store takes off that disk, and then only one for each probe. Chain 2 then sends exits
 to new wallets, within its quota. Expected: only chain 2's claims stop. With `--control` chain 0 sends no earlier exits,
-and with `--no-spam` chain 2 sends none.
+and with `--no-spam` chain 2 sends none. `--fast` has 540,000 earlier exits and 18,000 spam exits a second.
 """
 
 import os
@@ -22,7 +22,9 @@ SETTINGS = (
     "[settings.chain]\nseal_delay_ms = 0\n[settings.chain.replication]\nflush_interval_bytes = 65536\n"
     "min_flush_interval_ms = 1000\noffload_delay_ms = 1000\nmin_segment_bytes = 65536\n"
 )
-NODE, WITHDRAWAL_COUNT, OUTPUT_COUNT, EXITS_PER_SECOND = "chain-1-replica-2", 3600, 100, 3600
+IS_FAST = "--fast" in sys.argv
+NODE, OUTPUT_COUNT, EXITS_PER_SECOND = "chain-1-replica-2", 100, 3600
+WITHDRAWAL_COUNT, SPAM_EXITS_PER_SECOND = (5400, 18000) if IS_FAST else (3600, 8000)
 
 
 def send_spam(network, is_control):
@@ -45,7 +47,9 @@ def send_spam(network, is_control):
         network.submit_operation(network.sign_withdrawal(0, 1, 1))
         is_credited = wait_until(lambda: network.get_balance(1, 1) > balance, 8)
         outcome = describe_outcome(network.submit_operation(network.sign_withdrawal(1, 2, 1), 2))
-        log(f"{get_claim_count()} claims, {get_available_mib(disk)} MiB left, {is_credited=}, own withdrawal: {outcome}")
+        log(
+            f"{get_claim_count()} claims, {get_available_mib(disk)} MiB left, {is_credited=}, own withdrawal: {outcome}"
+        )
         return is_credited, outcome
 
     outputs = [Output(1, network.wallets[3].address, TOKEN, 1, AUTOMATIC)] * OUTPUT_COUNT
@@ -59,7 +63,7 @@ def send_spam(network, is_control):
     time.sleep(5)
     if probe_chain() != (True, "a receipt"):
         raise HarnessError("chain 1 is already limited before the spam")
-    load = None if "--no-spam" in sys.argv else ExitLoad(network, 2, 1, 8000)
+    load = None if "--no-spam" in sys.argv else ExitLoad(network, 2, 1, SPAM_EXITS_PER_SECOND)
     time.sleep(25)
     if load:
         load.stop()

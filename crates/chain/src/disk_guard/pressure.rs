@@ -133,9 +133,8 @@ impl ClaimBudget {
         let charged_count =
             claim_count.saturating_sub(self.flushed_count.saturating_sub(growth_count));
         let unused_count = self.remaining_count.min(self.total_count.saturating_sub(charged_count));
-        // The source's charge is `source_count / claim_count` of `charged_count`.
-        u128::from(source_count) * u128::from(charged_count)
-            > u128::from(unused_count) * u128::from(claim_count)
+        // The measurement does not tell the sources apart, so each may have caused all of it.
+        source_count.min(charged_count) > unused_count
     }
 
     /// A stopped source adds no entries, so the regular flush that measures its claims may be far off.
@@ -256,10 +255,8 @@ mod tests {
         }
     }
 
-    /// Expected failure. Delete `should_panic` with the fix.
-    #[test]
-    #[should_panic(expected = "the source whose claims took no space is stopped")]
-    fn known_issue_s22_growth_is_charged_to_the_source_that_caused_it() {
+    /// Source 1's claims take no space, and source 2's then take 500 of an allowance for 800.
+    fn build_budget_after_spam() -> ClaimBudget {
         let space =
             DiskSpace { size_bytes: 10_000_000, available_bytes: 800 * STORED_CLAIM_BYTES * 8 };
         let mut baseline = None;
@@ -276,11 +273,20 @@ mod tests {
             tracker.update_budget(&mut flushed, Some(source.into()));
             budget = flushed;
         }
-        assert!(
-            !budget.is_exceeded_by(ChainId(1)),
-            "the source whose claims took no space is stopped"
-        );
-        assert!(budget.is_exceeded_by(ChainId(2)));
+        budget
+    }
+
+    #[test]
+    fn another_sources_earlier_claims_do_not_hide_spam() {
+        assert!(build_budget_after_spam().is_exceeded_by(ChainId(2)));
+    }
+
+    /// Expected failure. Delete `should_panic` with the fix.
+    #[test]
+    #[should_panic(expected = "the source whose claims took no space is stopped")]
+    fn known_issue_s22_growth_is_charged_to_the_source_that_caused_it() {
+        let is_stopped = build_budget_after_spam().is_exceeded_by(ChainId(1));
+        assert!(!is_stopped, "the source whose claims took no space is stopped");
     }
 
     #[test]

@@ -162,7 +162,11 @@ impl Payout {
             let height = upper - step.min((upper - lower) / 2);
             let certificate =
                 client.get_certificate(self.plan.source, Some(Height(height))).await?;
-            let age_ms = latest.timestamp_ms.saturating_sub(certificate.header.timestamp_ms);
+            // The first epoch after a recovery has the cut's timestamp, but a checkpoint of the present.
+            let certified_at_ms = certificate.inclusion.get_checkpoint().time_ms;
+            let age_ms = latest
+                .timestamp_ms
+                .saturating_sub(certificate.header.timestamp_ms.max(certified_at_ms));
             if certificate.header.registry_version < key_version {
                 lower = height;
             } else if age_ms > UNMARKED_SIGNING_LIFETIME_MS {

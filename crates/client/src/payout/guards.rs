@@ -98,13 +98,16 @@ impl Payout {
     /// For a payout with a paid row and name guards: returns its digest guards if a recovery has
     /// voided any. A conflict is no error, because a resumption may omit `repeat_of`.
     pub(super) async fn find_void_position_guards(&self) -> Result<Vec<Vec<Guard>>, ApiError> {
-        let (plan, predecessor) = (&self.plan, self.options.repeat_of.as_ref());
-        let guards = plan.build_digest_guards(&plan.name, predecessor);
+        // A later position is vacant also if `repeat_of` is a mistake, and taking it would close a cycle.
+        if self.options.repeat_of.is_some() {
+            return Ok(Vec::new());
+        }
+        let plan = &self.plan;
+        let guards = plan.build_digest_guards(&plan.name, None);
         let ids = Vec::from_iter(guards.iter().map(|guard| guard.0));
         let items =
             self.client.prove_operations(plan.source, self.wallet.get_address(), &ids).await?;
         let is_void = items.iter().any(Option::is_none)
-            && predecessor != Some(&plan.name)
             && self.look_up_guards(guards.clone()).await? != GuardState::Conflicting;
         Ok(Vec::from_iter(is_void.then_some(guards)))
     }

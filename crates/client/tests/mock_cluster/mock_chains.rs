@@ -22,6 +22,8 @@ struct Epoch {
 
 pub struct MockChains {
     pub network: TestNetwork,
+    /// How long before its checkpoint an epoch is sealed.
+    pub epoch_lag_ms: u64,
     epochs: BTreeMap<ChainId, Vec<Epoch>>,
     receipts: BTreeMap<(ChainId, TransferId), OperationReceipt>,
     credits: BTreeMap<(ChainId, Position), ClaimReceipt>,
@@ -36,7 +38,13 @@ impl MockChains {
         let mut network = TestNetwork::new(chain_count, BALANCE, Position(0));
         network.certify_headers(&[]);
         let epochs = (0..chain_count).map(|chain| (ChainId(chain), Vec::new())).collect();
-        Self { network, epochs, receipts: BTreeMap::new(), credits: BTreeMap::new() }
+        Self {
+            network,
+            epoch_lag_ms: 0,
+            epochs,
+            receipts: BTreeMap::new(),
+            credits: BTreeMap::new(),
+        }
     }
 
     pub fn get_height(&self, chain: ChainId) -> Height {
@@ -55,6 +63,7 @@ impl MockChains {
     ) {
         let batch = LedgerBatch::new(&operations);
         let mut input = self.network.build_input(chain.0, claims, batch.withdrawals.clone());
+        input.timestamp_ms -= self.epoch_lag_ms;
         input.ledger_hash = batch.compute_ledger_hash();
         let (executed, witness) = self.network.execute_epoch(chain.0, input).unwrap();
         let inclusion = self.network.certify_headers(&[&executed.header]).remove(0);

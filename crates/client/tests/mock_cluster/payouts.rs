@@ -181,6 +181,26 @@ async fn a_part_that_is_pending_at_a_recovery_overlaps_no_part_of_a_later_run() 
 }
 
 #[tokio::test]
+async fn a_recovery_is_recent_although_its_first_epoch_has_the_timestamp_of_an_old_cut() {
+    let server = MockServer::start().await;
+    server.lock_chains().network.rotate_aggregator_key();
+    for delay in [7 * MINUTE, Duration::ZERO] {
+        server.lock_chains().epoch_lag_ms = delay.as_millis() as u64;
+        certify_after(&server, delay, Vec::new());
+    }
+    build_named_payout(&server.connect().await, "june")
+        .look_up()
+        .await
+        .unwrap()
+        .pay()
+        .await
+        .unwrap();
+    let exits = server.lock_chains().list_exits(SOURCE);
+    let ids = BTreeSet::from_iter(exits.iter().map(|exit| exit.payment.transfer_id));
+    assert_eq!(ids.len(), 3, "an operation has several rows");
+}
+
+#[tokio::test]
 async fn a_pending_part_overlaps_no_later_run_if_the_recovery_dropped_its_quota() {
     let (server, client, pending_row) = recover_with_pending_row().await;
     build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();

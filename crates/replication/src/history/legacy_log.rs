@@ -198,6 +198,15 @@ mod tests {
         }
     }
 
+    /// Expected failure. A rotation of the key cannot be told from a recovery.
+    #[test]
+    #[should_panic(expected = "a lagging replica stops its group")]
+    fn known_issue_h119_a_lagging_peer_is_continued_after_a_mere_rotation() {
+        let lagging = LegacyLog { has_retired_key: true, ..build_log(2, 5) };
+        let result = compare_with_own_log([lagging, build_log(3, 30)]);
+        assert!(result.is_ok(), "a lagging replica stops its group");
+    }
+
     #[test]
     fn after_a_possible_recovery_a_log_must_have_the_last_entry_of_each_voter() {
         let build_peer =
