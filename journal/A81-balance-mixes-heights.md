@@ -6,6 +6,6 @@
 
 **Fix.** It refuses more than 10,000 addresses, as it did with `--token`. For a reply of over 200,000 balances it still reads pages, but fails unless all have the same height.
 
-**Cost.** No call reads a past height, so on a running chain the command can rarely print over 200,000 balances. `--token` and `ListBalances` still read them.
+**Cost.** No call reads a past height, so on a running chain the command can rarely print over 200,000 balances. A tester's 225,000 failed in 5 of 5 runs, although the chain was idle. `--token` and `ListBalances` still read them.
 
 **Test.** `balance_refuses_more_addresses_than_one_height_covers`. The check of the pages has no test in the suites. On a devnet with 260,000 balances and concurrent transfers, the command exited 0 before it and 3 with it.

@@ -15,3 +15,7 @@ again, at doubling intervals, and stops its chain for another 4 s each time.
 **Not covered.** A read that hangs on a disk which still takes writes. Nor does this change cover H2's refused connections, missing common relayer, and chain that is cut off from the aggregator's leader.
 
 **Tests.** `a_leader_whose_disk_stalls_hands_over_although_it_proposes_nothing` and `a_leader_whose_appends_are_lost_hands_over_unless_those_of_its_peers_would_be_too`.
+
+**Open.** On a loaded machine, `lost_appends_keep_leader.py` had no receipt for all 30 s in 3 of 8 runs on `0e9fb1e`, and in 3 of 8 on `b6a1e23`. The others had a gap of under 6 s. The followers were in term 2 in every run.
+A second client that started after 12 s got no receipt and no error in the failing runs, 3 of 10. The cause is not traced; a guess is a connection to the old leader that waits behind a large reply.
+The script depends on timing, so there is no expected failure in CI.

@@ -33,4 +33,8 @@ withdrawals would then keep an unfunded reservation beside an idle quota. The lo
 Test: `reservation_outlasts_another_clients_share_of_a_full_bucket`, which was the expected failure.
 
 That fix had a regression, which an independent tester, a model, showed with `hub/light_clients_extend_unfunded_reservation.py`: steady small exits moved the deadline of an unfunded wallet's
-reservation, and another client was refused for 84 s instead of 6. Exits now move it by at most one burst. Test: `steady_exits_prolong_a_reservation_by_at_most_one_burst`.
+reservation, and another client was refused for 84 s instead of 6. **That is open.**
+
+Letting exits move it by at most one burst cut those 84 s to 9.5 s, and was undone. Another tester's `hub/light_clients_starve_funded_withdrawal.py` then showed a funded withdrawal without a receipt for 195 s,
+against 73 to 85 s, and the deadline script had a gap of 108 s. With light clients at 80% of the quota, a withdrawal of the whole burst starved under both rules, in one run each.
+An idea is to restart the deadline whenever the bucket reaches a new maximum. Expected failure: `known_issue_s14_steady_exits_do_not_prolong_an_unused_reservation`.

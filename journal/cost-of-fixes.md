@@ -13,5 +13,7 @@ Every run passed every check. Other guests shared the host, and the p99 follows 
 In the second comparison, all nodes together took 15.6 to 16.3 cores instead of 14.7 to 14.9.
 The hub's added CPU is probably the confirmation of checkpoints (L7), and the added writes the padding of log batches (L9). The fixes were measured only together.
 
-A third comparison, of `f9d41f7` with seed 4101, is in [Performance](../docs/performance.md#cost-of-the-correctness-fixes). Its virtual CPUs waited 88, 144 and 333 s in
+A third comparison, of `f9d41f7` with seed 4101, had a p99 of 154, 149 and 369 ms against 173, 250 and 573, and 16.5 to 17.3 cores against 16.2 to 16.4. The virtual CPUs waited 88, 144 and 333 s in
 the runs of 0.2.0, and 14, 2 and 357 s in the others, so its lower p99 is no gain.
+
+The last, of `0e9fb1e` with seed 5101, is in [Performance](../docs/performance.md#cost-of-the-correctness-fixes). The virtual CPUs waited 23, 3 and 68 s in the runs of 0.2.0, and 34, 29 and 6 s in the others.
