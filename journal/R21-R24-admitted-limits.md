@@ -21,3 +21,5 @@ The documents admitted these. A developer, a model, reproduced four. Each stays 
 
 **A certified forged claim stays.** Other chains may have credited what it funded, so only a recovery can undo it. Since L7 no checker attests such a claim, as
 `a_forged_claim_halts_the_aggregator_until_the_rotation_and_is_never_credited` shows. This limit remains for epochs that earlier releases certified, and has no script.
+
+R23, the deposit ids that a recovery uses again, is [A22](A22-deposit-feed-after-recovery.md).

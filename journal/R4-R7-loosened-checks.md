@@ -22,7 +22,9 @@ a retriable error in both cases. Ending the gateways' renewal would stop all rea
 ## A wrong check of waiting requests
 
 Seed 500186 on e35e78a failed because the check after an undecided expiry took a follower's `NOT_SEQUENCER` for a waiting request. Some calls go once to a random replica, and that answer named the sequencer.
-The check now skips only such redirects.
+The check now skips only such redirects. A reviewer, a model, noted that a loop of redirects would pass it; the settlement that follows would not.
+
+**Untraced.** With `--recovery`, seed 600075 on 241f86c fails the same check, because another call to chain 0 timed out while an expiry was undecided. It has no expected failure.
 
 ## R6: time, corruption and overload
 
