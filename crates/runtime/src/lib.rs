@@ -6,7 +6,6 @@
 
 mod backoff;
 mod blocking_drop;
-mod congestion;
 mod deferred_input;
 mod distance;
 mod fair_queue;
@@ -14,6 +13,7 @@ mod fair_semaphore;
 mod file_system;
 mod heavy_load;
 mod host;
+mod host_load;
 mod local_time;
 mod locked_file;
 mod native_file_system;
@@ -42,6 +42,7 @@ pub use file_system::{
 };
 pub use heavy_load::{report_epoch_size, set_heavy_load_handler};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
+pub use host_load::{HostLoad, HostMeter, HostPage, HostTurn};
 pub use local_time::LocalTime;
 pub use locked_file::LockedFile;
 pub use object_store::ObjectStore;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_runtime::{BoxFuture, Host, Listener, Platform, Socket};
+use buttonwood_runtime::{BoxFuture, Host, HostPage, Listener, Platform, Socket};
 use tokio::time::{Instant, sleep};
 
 /// An address is the milliseconds that a connection takes. Any other one refuses.
@@ -19,6 +19,10 @@ impl Platform for DelayingPlatform {
     }
 
     fn get_unix_time_ms(&self) -> u64 {
+        unreachable!("a probe only connects")
+    }
+
+    fn get_host_page(&self) -> Arc<HostPage> {
         unreachable!("a probe only connects")
     }
 

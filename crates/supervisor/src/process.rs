@@ -15,7 +15,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, SyncSender};
 
 use buttonwood_protocol::NodeId;
-use buttonwood_runtime::SupervisorMemory;
+use buttonwood_runtime::{HostMeter, SupervisorMemory};
 use parking_lot::Mutex;
 
 pub(super) const LOG_TAIL_BYTES: u64 = 4096;
@@ -40,8 +40,10 @@ impl NodeCommand {
     }
 }
 
-/// Dropping it ends every node that it has spawned.
+/// Dropping it ends every node that it has spawned. They count as one host, with the cores and the cgroup
+/// of the thread that has created it.
 pub struct Spawner {
+    meter: HostMeter,
     /// Each replica's `Host::get_supervisor_memory`.
     memories: Mutex<BTreeMap<NodeId, SupervisorMemory>>,
     requests: SyncSender<(Command, SyncSender<io::Result<Child>>)>,
@@ -60,7 +62,8 @@ impl Spawner {
                 reply.send(command.spawn()).expect("the caller waits for the reply");
             }
         })?;
-        Ok(Self { memories: Mutex::default(), requests, pipe_reader, _pipe_writer })
+        let meter = HostMeter::start()?;
+        Ok(Self { meter, memories: Mutex::default(), requests, pipe_reader, _pipe_writer })
     }
 
     /// Makes the next start of `node` like one after a reboot.
@@ -88,6 +91,7 @@ impl Spawner {
             .stderr(log)
             // A terminal's Ctrl-C then reaches only the supervisor.
             .process_group(0);
+        self.meter.share_with(&mut command);
         if node.get_group().is_some() {
             let is_unset = |(name, _): &(&str, _)| std::env::var_os(name).is_none();
             command.envs(REPLICA_MALLOC_SETTINGS.into_iter().filter(is_unset));

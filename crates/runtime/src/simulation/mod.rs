@@ -8,6 +8,7 @@
 //! tokio. Call the simulation from a plain `#[test]`, outside any tokio runtime.
 
 mod disk;
+mod host_load;
 mod inode;
 mod network;
 mod object_store;
@@ -30,7 +31,7 @@ use rand::{RngExt, SeedableRng};
 pub(crate) use running::get_running_host;
 pub use running::{RunningProcess, get_running_process};
 
-use crate::{File, FileSystem, Host};
+use crate::{File, FileSystem, Host, HostPage};
 
 /// The same sequence on every platform and in every release of `rand`.
 type Random = rand::rngs::Xoshiro256PlusPlus;
@@ -101,6 +102,10 @@ struct Machine {
     disk: SimulatedDisk,
     supervisor_memory: Option<Arc<dyn File>>,
     clock_offset_ms: Arc<AtomicI64>,
+    /// Shared with the other machines of its host.
+    host_page: Arc<Mutex<Arc<HostPage>>>,
+    /// The process runs in one tick of this many.
+    ticks_per_step: u64,
     /// Only the delays of `run_blocking` differ from the simulation's.
     settings: Arc<Mutex<SimulationSettings>>,
     /// What happens when the disk reaches its scheduled crash.
@@ -115,6 +120,7 @@ pub struct Simulation {
     random: Random,
     network: SharedNetwork,
     machines: Vec<Machine>,
+    host_pages: Vec<Arc<HostPage>>,
 }
 
 impl Simulation {
@@ -124,7 +130,7 @@ impl Simulation {
         let network =
             Network::new(Random::from_rng(&mut random), settings.network_delay_ms.clone());
         let network = Arc::new(Mutex::new(network));
-        Self { seed, settings, random, network, machines: Vec::new() }
+        Self { seed, settings, random, network, machines: Vec::new(), host_pages: Vec::new() }
     }
 
     /// Adds a machine with an empty disk, and starts `program` on it. Each restart calls `program`
@@ -135,6 +141,8 @@ impl Simulation {
         program: impl Fn(Host) -> F + 'static,
     ) -> MachineId {
         let machine = MachineId(self.machines.len());
+        let host_page = Arc::new(HostPage::create_private());
+        self.host_pages.push(host_page.clone());
         self.machines.push(Machine {
             name: name.into().into(),
             program: Box::new(move |host| Box::pin(program(host))),
@@ -143,6 +151,8 @@ impl Simulation {
             disk: SimulatedDisk::default(),
             supervisor_memory: None,
             clock_offset_ms: Arc::default(),
+            host_page: Arc::new(Mutex::new(host_page)),
+            ticks_per_step: 1,
             settings: Arc::new(Mutex::new(self.settings.clone())),
             scheduled_failure: Failure::PowerLoss,
             allowed_panics: Vec::new(),
@@ -219,6 +229,7 @@ impl Simulation {
             supervisor_memory: machine.supervisor_memory.clone(),
             settings: machine.settings.clone(),
             clock_offset_ms: machine.clock_offset_ms.clone(),
+            host_page: machine.host_page.clone(),
             random: Mutex::new(Random::from_rng(&mut self.random)),
             is_stopped: AtomicBool::new(false),
             panic_message: OnceLock::new(),
@@ -333,8 +344,12 @@ impl Simulation {
         network.deliver_due_segments();
         let (start_ms, end_ms) = (network.now_ms, network.now_ms + self.settings.tick_ms);
         drop(network);
+        self.advance_host_pages(start_ms, end_ms);
         for index in 0..self.machines.len() {
             let machine = &mut self.machines[index];
+            if !(start_ms / self.settings.tick_ms).is_multiple_of(machine.ticks_per_step) {
+                continue;
+            }
             let (ProcessStatus::Running, Some(process)) = (machine.status, &mut machine.process)
             else {
                 continue;

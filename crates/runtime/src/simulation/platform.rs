@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::network::{Network, SocketId};
 use super::{MachineId, SharedNetwork, SimulatedDisk, SimulationSettings};
-use crate::{Acceptor, BoxFuture, File, Host, Listener, Platform, Socket};
+use crate::{Acceptor, BoxFuture, File, Host, HostPage, Listener, Platform, Socket};
 
 pub(super) struct ProcessContext {
     pub machine: MachineId,
@@ -25,6 +25,7 @@ pub(super) struct ProcessContext {
     pub supervisor_memory: Option<Arc<dyn File>>,
     pub settings: Arc<Mutex<SimulationSettings>>,
     pub clock_offset_ms: Arc<AtomicI64>,
+    pub host_page: Arc<Mutex<Arc<HostPage>>>,
     pub random: Mutex<super::Random>,
     pub is_stopped: AtomicBool,
     /// The first panic's location and message.
@@ -76,6 +77,10 @@ impl Platform for Arc<ProcessContext> {
     fn get_unix_time_ms(&self) -> u64 {
         let true_time_ms = self.settings.lock().start_unix_time_ms + self.network.lock().now_ms;
         true_time_ms.saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
+    }
+
+    fn get_host_page(&self) -> Arc<HostPage> {
+        self.host_page.lock().clone()
     }
 
     fn has_hash_collisions(&self) -> bool {

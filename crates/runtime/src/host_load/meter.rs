@@ -1,0 +1,147 @@
+//! [`HostMeter`]: the thread that measures a host, and the way in which its nodes find the result.
+
+use std::os::fd::AsRawFd;
+use std::process::Command;
+use std::sync::{Arc, LazyLock, Weak};
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
+
+use super::cpu_counters::{CpuCounters, CpuEstimator};
+use super::delay::DelayEstimator;
+use super::page::PAGE_BYTES;
+use super::{HostLoad, HostPage, SAMPLE_INTERVAL};
+
+/// The path of the supervisor's descriptor of the page, below `/proc`.
+const VARIABLE: &str = "BUTTONWOOD_HOST_PAGE";
+/// No multiple of a scheduler's tick, so that timers meet every phase of it.
+const TIMER_INTERVAL: Duration = Duration::from_micros(6_700);
+
+/// Measures the cores and the cgroup of the thread that has started it, until it is dropped.
+pub struct HostMeter {
+    page: Arc<HostPage>,
+    /// `None` where processes cannot share the page. Each then measures the host itself.
+    file: Option<fs::File>,
+}
+
+impl HostMeter {
+    pub fn start() -> io::Result<Self> {
+        let file = create_shared_file()?;
+        let page = match &file {
+            Some(file) => HostPage::map_file(file)?,
+            None => HostPage::create_private(),
+        };
+        Ok(Self { page: start_measuring(page)?, file })
+    }
+
+    pub fn get_load(&self) -> HostLoad {
+        self.page.get_load()
+    }
+
+    /// Makes the process of `command` read this measure.
+    pub fn share_with(&self, command: &mut Command) {
+        if let Some(file) = &self.file {
+            command.env(VARIABLE, format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()));
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn create_shared_file() -> io::Result<Option<fs::File>> {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let file = fs::File::from(memfd_create("buttonwood-host", flags)?);
+    file.set_len(PAGE_BYTES as u64)?;
+    fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(Some(file))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn create_shared_file() -> io::Result<Option<fs::File>> {
+    Ok(None)
+}
+
+/// Fails unless `path` is a sealed file in memory, so that a wrong path damages no other file.
+fn open_shared_page(path: &std::ffi::OsStr) -> io::Result<HostPage> {
+    let file = fs::File::options().read(true).write(true).open(path)?;
+    #[cfg(target_os = "linux")]
+    if !rustix::fs::fcntl_get_seals(&file)?.contains(rustix::fs::SealFlags::SHRINK) {
+        return Err(io::Error::other("its size is not sealed"));
+    }
+    HostPage::map_file(&file)
+}
+
+/// Returns the supervisor's page. A process without one starts to measure the host at the first call.
+pub(crate) fn get_process_page() -> &'static Arc<HostPage> {
+    static PAGE: LazyLock<Arc<HostPage>> = LazyLock::new(|| {
+        if let Some(path) = env::var_os(VARIABLE) {
+            match open_shared_page(&path) {
+                Ok(page) => return Arc::new(page),
+                Err(error) => {
+                    tracing::warn!(%error, ?path, "cannot read the supervisor's measure of the host");
+                }
+            }
+        }
+        start_measuring(HostPage::create_private()).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot start the thread that measures the host");
+            Arc::new(HostPage::create_private())
+        })
+    });
+    &PAGE
+}
+
+fn start_measuring(page: HostPage) -> io::Result<Arc<HostPage>> {
+    let page = Arc::new(page);
+    let weak_page = Arc::downgrade(&page);
+    thread::Builder::new().name("host-meter".to_owned()).spawn(move || run_meter(&weak_page))?;
+    Ok(page)
+}
+
+fn run_meter(page: &Weak<HostPage>) {
+    let (mut delays, mut cpu) = (DelayEstimator::default(), CpuEstimator::default());
+    let (started_at, mut sampled_at) = (Instant::now(), Instant::now());
+    cpu.add_sample(CpuCounters::read(), Duration::ZERO);
+    loop {
+        let due_time = Instant::now() + TIMER_INTERVAL;
+        thread::sleep(TIMER_INTERVAL);
+        let now = Instant::now();
+        delays.record_timer(now - due_time);
+        let Some(page) = page.upgrade() else { return };
+        page.set_time(now - started_at);
+        let elapsed = now - sampled_at;
+        if elapsed >= SAMPLE_INTERVAL {
+            sampled_at = now;
+            delays.finish_sample(elapsed);
+            cpu.add_sample(CpuCounters::read(), elapsed);
+            page.decay_sync_times(elapsed);
+            let load = HostLoad { cpu_delay: delays.get_mean_delay(), ..cpu.get_load() };
+            page.publish_load(load, delays.get_factor());
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_that_a_child_would_open_shares_the_measure_and_the_syncs() {
+        let (meter, mut command) = (HostMeter::start().unwrap(), Command::new("true"));
+        meter.share_with(&mut command);
+        let page = open_shared_page(command.get_envs().next().unwrap().1.unwrap()).unwrap();
+        page.record_sync_time(Duration::from_millis(7));
+        assert_eq!(meter.get_load().sync_time, Duration::from_millis(7));
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while page.get_load().cores == 0.0 {
+            assert!(Instant::now() < deadline, "the meter has published nothing");
+            thread::sleep(SAMPLE_INTERVAL / 5);
+        }
+        assert!(page.get_load().cpu_delay > Duration::ZERO);
+    }
+
+    #[test]
+    fn ordinary_file_of_the_same_size_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(PAGE_BYTES as u64).unwrap();
+        assert!(open_shared_page(file.path().as_os_str()).is_err());
+    }
+}
