@@ -16,10 +16,10 @@ use buttonwood_transport::serve_rpc;
 use tokio::sync::watch;
 
 use crate::call_budget::CallBudget;
+use crate::chain::Chain;
 use crate::health::check_sequencer_readiness;
 use crate::leadership::Phase;
 use crate::metrics::collect_metrics;
-use crate::sequencer::Chain;
 use crate::service::Call;
 
 /// How long a call waits for a new leader to start its sequencer.

@@ -7,7 +7,8 @@ use buttonwood_messages::health::{DeliveryReport, FindGapStart, MAX_HEALTHY_LAG_
 use buttonwood_protocol::{ChainId, Gap, Position};
 
 use crate::EpochCadence;
-use crate::sequencer::{Chain, MISSING_KEY_REASON, Sequencer};
+use crate::chain::Chain;
+use crate::sequencer::{MISSING_KEY_REASON, Sequencer};
 
 const DEADLINE: Duration = Duration::from_secs(10);
 const CERTIFICATION_ALLOWANCE: Duration =

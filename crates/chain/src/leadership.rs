@@ -8,7 +8,8 @@ use buttonwood_replication::Role;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::sequencer::{Chain, Interruption, Sequencer};
+use crate::chain::Chain;
+use crate::sequencer::{Interruption, Sequencer};
 
 const RESTART_INTERVAL: Duration = Duration::from_millis(100);
 /// A halted chain only reads the aggregator's view, so that it resumes once an operator has put the

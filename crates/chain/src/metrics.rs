@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Epoch;
+use crate::chain::Chain;
 use crate::health::get_allowed_gap;
-use crate::sequencer::Chain;
 
 pub struct ChainMetrics {
     pub delivery: Arc<DeliveryMonitor>,

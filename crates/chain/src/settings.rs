@@ -3,7 +3,7 @@
 use buttonwood_replication::ReplicationSettings;
 use serde::{Deserialize, Serialize};
 
-use crate::sequencer::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
+use crate::state::{MAX_EPOCH_BYTES, MIN_EPOCH_BYTES};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

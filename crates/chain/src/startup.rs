@@ -10,12 +10,12 @@ use buttonwood_replication::{Replica, ReplicationError};
 use buttonwood_storage::{DataDirectory, Store};
 use tokio::sync::watch;
 
+use crate::chain::Chain;
 use crate::disk_guard::run_disk_guard;
 use crate::handle::get_leader;
 use crate::leader_check::SequencerCheck;
 use crate::leadership::{Phase, follow_leadership};
 use crate::metrics::ChainMetrics;
-use crate::sequencer::Chain;
 use crate::state::ChainMachine;
 use crate::{ChainHandle, ChainSettings};
 

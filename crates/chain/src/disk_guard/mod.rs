@@ -27,7 +27,7 @@ use self::pressure::{
     ClaimBudget, DiskPressure, FlushTracker, GrowthBaseline, compute_check_interval,
     describe_refusal, is_low,
 };
-use crate::sequencer::Chain;
+use crate::chain::Chain;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A report is repeated every second, or every two while a peer is silent. A dead replica's expires.

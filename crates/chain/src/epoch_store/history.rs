@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 
 use super::caches::find_epoch;
 use super::{EpochStore, LOOKUP_COST, MAX_READ_LOOKUPS, acquire_permit};
-use crate::sequencer::lacks_retirement_proof;
+use crate::retirement::lacks_retirement_proof;
 use crate::state::{
     ArchivedSource, ChainSnapshot, Epoch, EpochReader, EpochSource, ItemReader, LoadedEpoch,
     report_read_failure,

@@ -24,7 +24,8 @@ use tokio::sync::watch;
 use self::caches::Caches;
 use self::cold_reads::ColdReadLimits;
 use self::queue::ReadQueue;
-use crate::sequencer::{Certification, Chain};
+use crate::certification::Certification;
+use crate::chain::Chain;
 use crate::state::{ChainMachine, ChainSnapshot, report_read_failure};
 
 /// A read that is not in the block cache takes about this long.

@@ -7,11 +7,11 @@ use buttonwood_messages::aggregator::{AggregatorError, ChainView};
 use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::{EpochHeader, Witness};
 
-use super::certification::Certification;
 use super::confirmed_time::ConfirmedTime;
 use super::lost_history::{discard_lost_epochs, fetch_last_loss, report_certificate};
 use super::time_renewal::fetch_view_and_time;
 use super::{Chain, Interruption};
+use crate::certification::Certification;
 use crate::state::ChainMachine;
 use crate::state::tables::decode_value;
 

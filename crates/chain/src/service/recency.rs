@@ -6,25 +6,13 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::GetChain;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Exit, Height};
-use buttonwood_runtime::SharedFetch;
 
 use super::Call;
+use crate::chain::HEIGHT_FETCH_DELAY;
 use crate::handle::report_not_sequencer;
 
-/// A submitted header's certificate usually arrives within this time. Only then does a read ask the
-/// aggregator, and at most once in this time.
-const HEIGHT_FETCH_DELAY: Duration = Duration::from_millis(100);
 /// A quorum usually confirms leadership within this time. Only then does a call fetch the registry.
 const REGISTRY_FETCH_DELAY: Duration = Duration::from_millis(100);
-
-/// Reads of the height at which the aggregator has the chain.
-pub struct HeightFetches(SharedFetch<Result<Height, ApiError>>);
-
-impl Default for HeightFetches {
-    fn default() -> Self {
-        Self(SharedFetch::new(HEIGHT_FETCH_DELAY))
-    }
-}
 
 impl Call<'_> {
     /// After this, the applied state has every epoch that was committed before the call, and no other

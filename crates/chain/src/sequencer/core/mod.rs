@@ -29,12 +29,12 @@ use self::intake::Intake;
 pub use self::pipeline::MAX_UNCERTIFIED_EPOCHS;
 use self::pipeline::Pipeline;
 use self::schedule::Schedule;
-use super::certification::Certification;
 use super::execution::{ExecutionResult, ExecutionTask, Executor, estimate_job_bytes};
 use super::job::{ClaimJob, Job, PendingReply, VerifiedJob};
 use super::proposal::Proposal;
 use super::verifier::VerifiedChunk;
 use crate::ChainSettings;
+use crate::certification::Certification;
 use crate::state::SequencerRun;
 
 /// Below the blocking pool's size, so that no serial stage waits for a thread behind them.

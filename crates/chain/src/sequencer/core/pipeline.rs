@@ -7,7 +7,7 @@ use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{Certificate, CheckpointInclusion, Height};
 use tokio::time::Instant;
 
-use crate::sequencer::certification::Certification;
+use crate::certification::Certification;
 use crate::sequencer::execution::{QuotaUse, SealedDraft};
 use crate::sequencer::job::PendingReply;
 use crate::sequencer::proposal::Proposal;

@@ -18,11 +18,9 @@ use super::Rules;
 use super::claim_budget::MIN_BACKLOG_AGE_MS;
 use super::overlay::Overlay;
 use crate::sequencer::job::{Job, VerifiedJob, VerifiedOperation};
+use crate::state::MAX_EPOCH_BYTES;
 use crate::state::tables::ItemLocation;
 
-/// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
-pub const MIN_EPOCH_BYTES: usize = 1 << 20;
-pub const MAX_EPOCH_BYTES: usize = 6 << 20;
 /// The most runs of claims, tokens and destinations together in one epoch.
 const MAX_MAP_UPDATES: usize = 3_300;
 /// A source's credit returns only with the commit. With this much of it in the draft, its subscription

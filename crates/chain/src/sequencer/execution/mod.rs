@@ -29,9 +29,7 @@ use tokio::time::Instant;
 use self::claim_budget::ClaimBudgets;
 pub use self::claim_selection::find_policy_hold;
 use self::draft::Draft;
-pub use self::draft::{
-    DraftStatus, EpochContent, MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, estimate_job_bytes,
-};
+pub use self::draft::{DraftStatus, EpochContent, estimate_job_bytes};
 use self::operations::iterate_debited_keys;
 use self::overlay::Overlay;
 use self::quota_queue::QuotaQueue;

@@ -33,7 +33,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::ChainSettings;
-use crate::sequencer::certification::Certification;
+use crate::certification::Certification;
 use crate::sequencer::confirmed_time::ConfirmedTime;
 use crate::sequencer::core::overload::OverloadEstimate;
 use crate::sequencer::core::{Action, ChunkNumber, Core, Event};

@@ -5,7 +5,7 @@ mod failover;
 mod overload;
 
 use self::driver::{BALANCE, Driver};
-use crate::sequencer::MIN_EPOCH_BYTES;
+use crate::state::MIN_EPOCH_BYTES;
 use crate::{ChainSettings, EpochCadence};
 
 fn build_settings() -> ChainSettings {

@@ -13,6 +13,10 @@ use super::ledger::LedgerChanges;
 use super::tables::decode_value;
 use super::{Abandonment, MigrationStep, Recall, RefusalChanges, Replay, Rewind};
 
+/// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
+pub const MIN_EPOCH_BYTES: usize = 1 << 20;
+pub const MAX_EPOCH_BYTES: usize = 6 << 20;
+
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

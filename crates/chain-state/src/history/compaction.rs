@@ -12,9 +12,9 @@ use buttonwood_protocol::{Certificate, CertifiedEpoch, EpochRecord, Height, enco
 use buttonwood_storage::{Store, decode_value};
 
 use super::{BlockExtent, BlockLocation, EpochBlock, HistoryForm};
-use crate::state::Epoch;
-use crate::state::archived_epoch::{EncodedOperations, archive_epoch, encode_for_archive};
-use crate::state::tables::{BLOCKS, CERTIFICATES, STAGED_CERTIFICATES, STAGED_RECORDS};
+use crate::Epoch;
+use crate::archived_epoch::{EncodedOperations, archive_epoch, encode_for_archive};
+use crate::tables::{BLOCKS, CERTIFICATES, STAGED_CERTIFICATES, STAGED_RECORDS};
 
 /// A block is stored with the certificate that is this far above its last height. This determines
 /// archive offsets, so it must be equal on all replicas.

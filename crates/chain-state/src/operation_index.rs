@@ -12,7 +12,7 @@ use buttonwood_storage::{
 use super::machine::OPERATION_COST;
 use super::tables::{ItemLocation, OPERATIONS, OperationKey};
 
-const _: () = assert!(crate::sequencer::MAX_EPOCH_BYTES / 64 < 1 << LOCATION_INDEX_BITS);
+const _: () = assert!(crate::MAX_EPOCH_BYTES / 64 < 1 << LOCATION_INDEX_BITS);
 
 fn encode_location(height: Height, index: u32) -> u64 {
     height.0 << LOCATION_INDEX_BITS | u64::from(index)

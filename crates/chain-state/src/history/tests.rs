@@ -11,11 +11,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::recall::RecordField;
 use super::*;
-use crate::state::tables::COMMAND_PARTS;
-use crate::state::testing::TestChain;
-use crate::state::{
-    ChainMachine, Command, EpochEntry, EpochReader, EpochSource, ItemReader, ProvenKind,
-};
+use crate::tables::COMMAND_PARTS;
+use crate::testing::TestChain;
+use crate::{ChainMachine, Command, EpochEntry, EpochReader, EpochSource, ItemReader, ProvenKind};
 
 const LARGE_HEIGHT: u64 = 150;
 

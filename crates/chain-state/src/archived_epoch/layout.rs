@@ -7,9 +7,9 @@ use buttonwood_protocol::{
 use buttonwood_storage::Store;
 
 use super::packing::{erase_payments, pack_pages, unpack_record};
-use crate::state::Epoch;
-use crate::state::history::HistoryForm;
-use crate::state::tables::{self, EpochLocation};
+use crate::Epoch;
+use crate::history::HistoryForm;
+use crate::tables::{self, EpochLocation};
 
 /// The layout holds each Merkle log's nodes of this level, so a proof rehashes one *group* of leaves.
 pub const GROUP_LEVEL: usize = 5;

@@ -10,7 +10,7 @@ use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError};
 
 use super::layout::EpochLayout;
 use super::packing::{RECORD_PAGE_BYTES, unpack_pages};
-use crate::state::tables::{EpochLocation, decode_value};
+use crate::tables::{EpochLocation, decode_value};
 
 pub struct RecordReader {
     archive: ArchiveReader,

@@ -29,6 +29,7 @@ pub struct TestChain {
 
 impl TestChain {
     /// Returns chain 0 at its genesis. Chain 1 is the source of its claims.
+    #[allow(clippy::new_without_default, reason = "it creates a directory")]
     pub fn new() -> Self {
         let network = TestNetwork::new(3, Amount(1 << 40), Position(7));
         let identity =

@@ -3,17 +3,22 @@
 use std::time::Duration;
 
 use buttonwood_delivery::Publisher;
+use buttonwood_messages::ApiError;
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, CheckpointCache, Height, WalletVerifier};
 use buttonwood_replication::Replica;
+use buttonwood_runtime::SharedFetch;
 use parking_lot::Mutex;
 
-use super::retirement::RetirementCache;
 use crate::ChainSettings;
 use crate::disk_guard::DiskGuard;
 use crate::metrics::ChainMetrics;
-use crate::service::HeightFetches;
+use crate::retirement::RetirementCache;
 use crate::state::{ChainMachine, State};
+
+/// A submitted header's certificate usually arrives within this time. Only then does a read ask the
+/// aggregator, and at most once in this time.
+pub const HEIGHT_FETCH_DELAY: Duration = Duration::from_millis(100);
 
 /// What lasts as long as the replica's process.
 pub struct Chain {
@@ -30,6 +35,15 @@ pub struct Chain {
     pub progress: Mutex<Progress>,
     pub disk_guard: DiskGuard,
     pub metrics: ChainMetrics,
+}
+
+/// Reads of the height at which the aggregator has the chain.
+pub struct HeightFetches(pub SharedFetch<Result<Height, ApiError>>);
+
+impl Default for HeightFetches {
+    fn default() -> Self {
+        Self(SharedFetch::new(HEIGHT_FETCH_DELAY))
+    }
 }
 
 /// What this process has learned as a sequencer, in any term.

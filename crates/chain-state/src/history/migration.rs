@@ -9,7 +9,7 @@ use buttonwood_protocol::{CertifiedEpoch, Height};
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, decode_value};
 
 use super::{BlockExtent, BlockLocation, EpochBlock, MAX_STAGED_RECORD_BYTES};
-use crate::state::tables::{BLOCKS, CERTIFICATES, EPOCHS, MIGRATION};
+use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS, MIGRATION};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MigrationProgress {

@@ -9,9 +9,9 @@ use buttonwood_protocol::{
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
-use crate::state::operation_index::truncate_operations;
-use crate::state::tables::{self, StoredNodes, decode_value, split_claim_runs};
-use crate::state::{DraftLedger, Epoch, EpochEntry, history};
+use crate::operation_index::truncate_operations;
+use crate::tables::{self, StoredNodes, decode_value, split_claim_runs};
+use crate::{DraftLedger, Epoch, EpochEntry, history};
 
 /// An epoch, with the certificates of earlier epochs that its entry stored.
 pub struct ReplayableEpoch {
@@ -141,8 +141,8 @@ mod tests {
     use buttonwood_protocol::Witness;
 
     use super::*;
-    use crate::state::Abandonment;
-    use crate::state::testing::TestChain;
+    use crate::Abandonment;
+    use crate::testing::TestChain;
 
     const SOURCE: ChainId = ChainId(1);
 

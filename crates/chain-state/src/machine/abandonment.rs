@@ -5,7 +5,7 @@ use buttonwood_protocol::{Hash, Height, Position, SignedCheckpoint};
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
-use crate::state::history::HistoryForm;
+use crate::history::HistoryForm;
 
 /// The sequencer has confirmed that the aggregator can never certify the header.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

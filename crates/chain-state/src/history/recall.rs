@@ -9,7 +9,7 @@ use buttonwood_protocol::Height;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store};
 
-use crate::state::tables::{BLOCKS, CERTIFICATES, EPOCHS};
+use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS};
 
 /// An abandonment undoes the unstored epochs, and with them the storing of as many certificates again.
 const LOCAL_EPOCH_COUNT: u64 = 2 * MAX_UNSTORED_EPOCHS;

@@ -13,7 +13,7 @@ use buttonwood_runtime::{FairSemaphore, FairSemaphoreLimits};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::Chain;
+use crate::chain::Chain;
 
 const MAX_CACHED_PROOFS: usize = 4 * MAX_EPOCH_CHECKPOINTS;
 /// Each takes 17 KiB.

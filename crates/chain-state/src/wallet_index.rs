@@ -18,7 +18,7 @@ use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
 const HEIGHT_SHIFT: u32 = 24;
 const SECTION_SHIFT: u32 = 22;
 const INDEX_MASK: u64 = (1 << (SECTION_SHIFT - 1)) - 1;
-const _: () = assert!(crate::sequencer::MAX_EPOCH_BYTES as u64 / 64 <= INDEX_MASK);
+const _: () = assert!(crate::MAX_EPOCH_BYTES as u64 / 64 <= INDEX_MASK);
 
 /// Where a history entry is in the archive.
 #[derive(Clone, Copy)]

@@ -16,13 +16,15 @@ mod prepared_epoch;
 mod refusal;
 mod snapshot;
 pub mod tables;
-#[cfg(test)]
+#[cfg(feature = "testing")]
 pub mod testing;
 mod wallet_index;
 
 pub use archived_epoch::ArchivedEpoch;
 pub use balance_cache::BalanceCache;
-pub use entry::{Command, EpochEntry, RunId, SealedEpoch, SequencerRun};
+pub use entry::{
+    Command, EpochEntry, MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, RunId, SealedEpoch, SequencerRun,
+};
 pub use epoch::Epoch;
 pub use epoch_reader::{EpochItems, EpochReader, ItemReader, ProvenKind, report_read_failure};
 pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};

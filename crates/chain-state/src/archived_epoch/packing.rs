@@ -9,7 +9,7 @@ use std::ops::Range;
 use buttonwood_protocol::{Action, EpochRecord, Payment, SignedOperation, encode};
 
 use super::zero_runs::{pack_zero_runs, unpack_zero_runs};
-use crate::state::tables::decode_value;
+use crate::tables::decode_value;
 
 /// The first byte of a packed record. That of a plain one is its witness's version.
 const PACKED_RECORD_TAG: u8 = 0xff;

@@ -19,7 +19,7 @@ use buttonwood_protocol::{
     encode, hash_checkpoint_leaf,
 };
 
-use crate::state::EpochItems;
+use crate::EpochItems;
 
 const IS_VERIFIED: &str = "a block is verified before it is stored";
 

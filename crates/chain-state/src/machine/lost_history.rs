@@ -8,9 +8,9 @@ use buttonwood_replication::{ReplicatedState, replay_log};
 use buttonwood_storage::{DataDirectory, StorageError, Store};
 
 use super::ChainMachine;
-use crate::state::history::{HistoryForm, RecallPlan};
-use crate::state::tables::{LOSS_VERSION, SEAL_TIMES};
-use crate::state::{Command, EpochSource};
+use crate::history::{HistoryForm, RecallPlan};
+use crate::tables::{LOSS_VERSION, SEAL_TIMES};
+use crate::{Command, EpochSource};
 
 /// Bounds the time and memory of one [`Rewind`], unless it is the last or a single epoch is larger.
 const MAX_REWIND_BYTES: usize = 8 << 20;
