@@ -4,21 +4,23 @@ use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
 use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
-use buttonwood_node::{AggregatorClient, MembershipDigest, pull_registry_entries};
+use buttonwood_node::{AggregatorClient, MembershipDigest, PullError, pull_registry_entries};
 use buttonwood_protocol::{
-    ChainId, CheckerId, GroupId, NodeId, Registry, SecretKey, SignedNodeRecord,
+    ChainId, CheckerId, GroupId, NodeId, REPLICA_COUNT, Registry, SecretKey, SignedNodeRecord,
 };
 use buttonwood_replication::{
     AdminError, ReplicaStatus, Role, get_replica_status, initialize_group,
 };
 use buttonwood_runtime::Host;
-use buttonwood_transport::{Endpoint, GroupClient};
+use buttonwood_transport::{Endpoint, GroupClient, TransportError};
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
+use crate::error::refuse_change;
 use crate::layout;
 use crate::loaded_node::create_endpoint;
+use crate::record_check::report_rate_limit;
 use crate::retry::retry_until;
 use crate::topology::get_preferred_leader;
 use crate::{Deployment, DeploymentError, list_replicas, read_key_file};
@@ -139,18 +141,28 @@ impl Operator {
 
     /// Returns the latest registry of the aggregator replicas that answer, of which one must.
     pub(crate) async fn pull_registry(&self) -> Result<Registry, String> {
-        let mut registry = self.deployment.read_registry().map_err(|error| error.to_string())?;
+        let registry = self.find_running_registry().await.map_err(|error| error.to_string())?;
+        registry.map_err(|error| error.to_string())
+    }
+
+    /// As [`Self::pull_registry`]. The inner error means that no aggregator replica is reachable.
+    pub(crate) async fn find_running_registry(
+        &self,
+    ) -> Result<Result<Registry, TransportError>, DeploymentError> {
+        let mut registry = self.deployment.read_registry()?;
         let digest = MembershipDigest::compute(&registry, self.endpoint.get_directory());
         let pulls = list_replicas(GroupId::Aggregator)
             .map(|node| pull_registry_entries(&self.endpoint, node, &digest));
-        let replies = join_all(pulls).await;
-        if let [Err(error), Err(_), Err(_)] = &replies[..] {
-            return Err(error.to_string());
+        let mut errors = Vec::new();
+        for reply in join_all(pulls).await {
+            match reply {
+                Ok(entries) => registry.apply_later_entries(&entries).map_err(refuse_change)?,
+                Err(PullError::Unreachable(error)) => errors.push(error),
+                Err(error) => return Err(report_rate_limit(error)),
+            }
         }
-        for entries in replies.into_iter().flatten() {
-            registry.apply_later_entries(&entries).map_err(|error| error.to_string())?;
-        }
-        Ok(registry)
+        let is_unreachable = errors.len() == usize::from(REPLICA_COUNT);
+        Ok(if is_unreachable { Err(errors.swap_remove(0)) } else { Ok(registry) })
     }
 
     /// Returns why the aggregator's leader certifies nothing, if it has halted.

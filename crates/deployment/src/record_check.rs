@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use buttonwood_node::{MembershipDigest, pull_membership};
+use buttonwood_node::{MembershipDigest, PullError, pull_from_reachable_nodes};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, NodeRecord, list_replicas};
-use futures::future::join_all;
 
 use crate::error::refuse_change;
 use crate::{DeploymentError, Operator, RegistryAdmin, raise_open_file_limit};
@@ -27,6 +26,12 @@ fn compute_incarnation_floor(record: &NodeRecord, key_index: usize, now: SystemT
     let key_floor =
         NodeRecord { incarnation: 0, ..record.clone() }.compute_next_incarnation(key_index);
     record.compute_next_incarnation(key_index).max(key_floor + interval_count) + INCARNATION_MARGIN
+}
+
+/// The error is retriable.
+pub(crate) fn report_rate_limit(error: PullError) -> DeploymentError {
+    let condition = "the registry and the node records of a running node".to_owned();
+    DeploymentError::Timeout { condition, last_error: error.to_string() }
 }
 
 impl Operator {
@@ -100,8 +105,8 @@ impl Operator {
         raise_open_file_limit();
         let (endpoint, registry) = (self.get_endpoint(), self.deployment.read_registry()?);
         let digest = MembershipDigest::compute(&registry, endpoint.get_directory());
-        let pulls = sources.into_iter().map(|source| pull_membership(endpoint, source, &digest));
-        let updates = Vec::from_iter(join_all(pulls).await.into_iter().flatten());
+        let updates = pull_from_reachable_nodes(endpoint, sources, &digest).await;
+        let updates = updates.map_err(report_rate_limit)?;
         let mut records = Vec::new();
         for signed in updates.iter().flat_map(|update| &update.node_records) {
             let own = self.deployment.get_record(signed.record.node).ok().map(|own| own.record);

@@ -20,8 +20,8 @@ use buttonwood_transport::Endpoint;
 pub use keyring::Keyring;
 pub use membership::{MembershipDigest, MembershipUpdate};
 pub use membership_sync::{
-    MembershipSync, NodeReport, PushClient, PushScope, pull_membership, pull_registry_entries,
-    start_membership_sync,
+    MembershipSync, NodeReport, PullError, PushClient, PushScope, pull_from_reachable_nodes,
+    pull_membership, pull_registry_entries, start_membership_sync,
 };
 pub use reachability::PoolProbe;
 pub use registry_cache::RegistryCache;

@@ -35,6 +35,8 @@ const RANDOM_SOURCE_COUNT: usize = 4;
 /// The pulls that a node answers for one other.
 const PULLS_PER_SECOND: u64 = 1;
 const PULL_BURST: u64 = 8;
+/// Of one [`pull_membership`].
+const MAX_PULL_ATTEMPTS: u32 = 4;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Holds the records of the most chains that a registry can have.
 const MAX_UPDATE_BYTES: usize = 64 << 20;
@@ -111,23 +113,54 @@ impl PushClient {
     }
 }
 
-/// Asks `node` for what the copy with `digest` lacks. It is not verified.
+#[derive(Debug, thiserror::Error)]
+pub enum PullError {
+    #[error(transparent)]
+    Unreachable(#[from] TransportError),
+    /// The node runs, and may hold anything.
+    #[error(
+        "{0} has refused {MAX_PULL_ATTEMPTS} pulls of its registry and node records above its \
+         limit of {PULLS_PER_SECOND} a second; stop concurrent commands, and repeat this one"
+    )]
+    RateLimited(NodeId),
+}
+
+/// Asks `node` for what the copy with `digest` lacks, and waits out its rate limit. The result is not verified.
 pub async fn pull_membership(
-    operator: &Endpoint,
+    endpoint: &Endpoint,
     node: NodeId,
     digest: &MembershipDigest,
-) -> Result<MembershipUpdate, TransportError> {
-    let update = RpcClient::<PullService>::new(operator, node).call(digest, PULL_TIMEOUT).await;
-    update.map(Option::unwrap_or_default)
+) -> Result<MembershipUpdate, PullError> {
+    let client = RpcClient::<PullService>::new(endpoint, node);
+    for attempt in 0..MAX_PULL_ATTEMPTS {
+        if attempt > 0 {
+            sleep(Duration::from_secs(1) / PULLS_PER_SECOND as u32).await;
+        }
+        if let Some(update) = client.call(digest, PULL_TIMEOUT).await? {
+            return Ok(update);
+        }
+    }
+    Err(PullError::RateLimited(node))
 }
 
 /// Returns the registry entries of [`pull_membership`].
 pub async fn pull_registry_entries(
-    operator: &Endpoint,
+    endpoint: &Endpoint,
     node: NodeId,
     digest: &MembershipDigest,
-) -> Result<Vec<RegistryEntry>, TransportError> {
-    Ok(pull_membership(operator, node, digest).await?.registry_entries)
+) -> Result<Vec<RegistryEntry>, PullError> {
+    Ok(pull_membership(endpoint, node, digest).await?.registry_entries)
+}
+
+/// Returns the replies of those of `nodes` that are reachable. Fails if one of them is rate-limited.
+pub async fn pull_from_reachable_nodes(
+    endpoint: &Endpoint,
+    nodes: impl IntoIterator<Item = NodeId>,
+    digest: &MembershipDigest,
+) -> Result<Vec<MembershipUpdate>, PullError> {
+    let results = join_all(nodes.into_iter().map(|node| pull_membership(endpoint, node, digest)));
+    let results = results.await.into_iter();
+    results.filter(|result| !matches!(result, Err(PullError::Unreachable(_)))).collect()
 }
 
 type Saver = Arc<dyn Fn(MembershipUpdate) -> Result<(), String> + Send + Sync>;
@@ -399,6 +432,46 @@ mod tests {
     use buttonwood_runtime::Host;
 
     use super::*;
+
+    /// Returns the operator's endpoint and digest, and a gateway that `serve` starts.
+    async fn start_gateway(serve: impl FnOnce(NodeContext)) -> (Endpoint, MembershipDigest) {
+        let network = TestNetwork::new(1, Amount(1), Position(0));
+        let mut nodes = buttonwood_transport::testing::TestNetwork::new(
+            network.registry.get_network(),
+            derive_key("operator", 0),
+        );
+        let listener = Host::real().listen("127.0.0.1:0").await.unwrap();
+        nodes.add_node(NodeId::Gateway(0), FIRST_INCARNATION, listener.get_local_address());
+        nodes.add_node(NodeId::Operator, FIRST_INCARNATION, "");
+        let operator = nodes.build_endpoint(Host::real(), NodeId::Operator);
+        nodes.add_node(NodeId::Relayer(0), FIRST_INCARNATION, "");
+        let gateway = nodes.build_endpoint(Host::real(), NodeId::Gateway(0));
+        gateway.attach_listener(listener);
+        serve(NodeContext::new(gateway, network.genesis.clone()).unwrap());
+        let digest = MembershipDigest::compute(&network.registry, operator.get_directory());
+        (operator, digest)
+    }
+
+    #[tokio::test]
+    async fn a_pull_above_the_rate_limit_still_returns_the_unknown_record() {
+        let (operator, digest) = start_gateway(serve_pulls).await;
+        for attempt in 0..PULL_BURST + 2 {
+            let update = pull_membership(&operator, NodeId::Gateway(0), &digest).await.unwrap();
+            let mut nodes = update.node_records.iter().map(|signed| signed.record.node);
+            assert!(nodes.any(|node| node == NodeId::Relayer(0)), "attempt {attempt}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_that_stays_rate_limited_is_neither_empty_nor_unreachable() {
+        let (operator, digest) = start_gateway(|context| {
+            tokio::spawn(serve_rpc::<PullService>(&context.endpoint, |_, _| async { None }));
+        })
+        .await;
+        let nodes = [NodeId::Gateway(0), NodeId::Gateway(1)];
+        let result = pull_from_reachable_nodes(&operator, nodes, &digest).await;
+        assert!(matches!(result, Err(PullError::RateLimited(NodeId::Gateway(0)))), "{result:?}");
+    }
 
     #[tokio::test]
     async fn a_pulled_record_needs_the_current_operator_key() {

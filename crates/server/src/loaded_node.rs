@@ -20,7 +20,7 @@ use buttonwood_transport::{Directory, Endpoint};
 use crate::ConfigErrorCode::{
     ForeignData, InvalidValue, KeyMismatch, Malformed, ResourceUnavailable,
 };
-use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS};
+use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS, is_file_present};
 use crate::layout::{FORMER_ADDRESSES_FILE, get_added_key_file};
 use crate::membership_files::{
     DROPPED_ENTRIES_FILE, LEARNED_FILE, adopt_current_signatures, get_network_file_path,
@@ -167,7 +167,7 @@ impl LoadedNode {
         let mut entry_pairs =
             registry.get_entries_after(RegistryVersion(0)).iter().zip(&learned.registry_entries);
         let has_dropped_entries = entry_pairs.any(|(first, second)| first != second)
-            || state_directory.join(DROPPED_ENTRIES_FILE).exists();
+            || is_file_present(&state_directory.join(DROPPED_ENTRIES_FILE))?;
         registry = registry.find_successor(&genesis, &learned.registry_entries).unwrap_or(registry);
         // The node pulls whatever it cannot restore.
         _ = registry.apply_later_entries(&learned.registry_entries);

@@ -32,8 +32,7 @@ pub(crate) fn get_network_file_path(node_records_path: &Path, name: &str) -> Pat
 pub fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, ConfigError> {
     let refuse = |error| ConfigError::new(Malformed, path, error);
     let mut registry = Registry::from_genesis(genesis).map_err(refuse)?;
-    if path.exists() {
-        let (_, entries): (_, Vec<_>) = REGISTRY.read(path, Some(registry.get_network()))?;
+    if let Some(entries) = REGISTRY.read_if_present::<Vec<_>>(path, registry.get_network())? {
         registry.apply_later_entries(&entries).map_err(refuse)?;
     }
     Ok(registry)

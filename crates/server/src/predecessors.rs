@@ -27,10 +27,7 @@ pub fn read_former_addresses(
     path: &Path,
     network: NetworkId,
 ) -> Result<FormerAddresses, ConfigError> {
-    if !path.exists() {
-        return Ok(FormerAddresses::new());
-    }
-    Ok(FORMER_ADDRESSES.read(path, Some(network))?.1)
+    Ok(FORMER_ADDRESSES.read_if_present(path, network)?.unwrap_or_default())
 }
 
 /// Dials this node's former addresses on the current runtime, for as long as that runs.

@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use super::RegistryAdmin;
 use crate::error::{IoContext, refuse_change};
 use crate::files::{
-    generate_key, read_or_create_key_file, replace_key_file, sync_parent_directory,
+    generate_key, is_file_present, read_or_create_key_file, replace_key_file, sync_parent_directory,
 };
 use crate::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
 use crate::loaded_node::create_endpoint;
@@ -45,7 +45,7 @@ impl RegistryAdmin {
         self.withheld_replicas.clear();
         // Afterwards nodes accept a record of the old key only from an aggregator replica.
         self.publish().await;
-        if !self.get_path(NEXT_KEY_FILE).exists() {
+        if !is_file_present(&self.get_path(NEXT_KEY_FILE))? {
             replace_key_file(&self.get_path(NEXT_CREDENTIAL_FILE), &generate_key())?;
         }
         let key = read_or_create_key_file(&self.get_path(NEXT_KEY_FILE))?;
@@ -69,7 +69,7 @@ impl RegistryAdmin {
     pub async fn complete_interrupted_rotation(
         deployment: &Deployment,
     ) -> Result<Deployment, DeploymentError> {
-        if !deployment.get_root().join(NEXT_KEY_FILE).exists() {
+        if !is_file_present(&deployment.get_root().join(NEXT_KEY_FILE))? {
             return Ok(deployment.clone());
         }
         let mut admin = Self::open_offline(deployment, Duration::ZERO)?;
@@ -111,7 +111,7 @@ impl RegistryAdmin {
     }
 
     fn read_next_identity(&self) -> Result<Option<NextIdentity>, DeploymentError> {
-        if !self.get_path(NEXT_KEY_FILE).exists() {
+        if !is_file_present(&self.get_path(NEXT_KEY_FILE))? {
             return Ok(None);
         }
         let key = read_key_file(&self.get_path(NEXT_KEY_FILE))?;

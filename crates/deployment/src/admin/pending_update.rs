@@ -7,7 +7,7 @@ use buttonwood_protocol::{KeyHolder, RegistryChange, RegistryUpdate};
 
 use super::RegistryAdmin;
 use crate::error::refuse_change;
-use crate::files::{PUBLIC_MODE, replace_file};
+use crate::files::{PUBLIC_MODE, is_file_present, replace_file};
 use crate::{DeploymentError, read_text_file};
 
 /// Holds the version of the last valid update that a command has sent, in decimal.
@@ -29,7 +29,7 @@ impl RegistryAdmin {
     /// Returns whether an update has been sent whose version the known registry has not reached.
     pub(super) fn has_pending_update(&self) -> Result<bool, DeploymentError> {
         let path = self.get_path(SENT_VERSION_FILE);
-        if !path.exists() {
+        if !is_file_present(&path)? {
             return Ok(false);
         }
         let sent_version: u32 = read_text_file(&path)?.trim().parse().map_err(|error| {

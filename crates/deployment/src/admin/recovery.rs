@@ -62,7 +62,7 @@ impl RegistryAdmin {
             if !is_forced {
                 admin.wait_until_chains_reach(&status.certified_heights).await?;
             }
-            admin.collect_registry_entries().await?;
+            admin.collect_registry_entries(is_forced).await?;
             admin.check_next_key(KeyHolder::Aggregator, key, is_forced).await?;
             admin.adopt_pending_rotation().await?;
             let change = admin.registry.plan_retirement(admin.find_cut_key_version(), key);
@@ -278,17 +278,28 @@ impl RegistryAdmin {
     }
 
     /// Adds the entries that surviving nodes know, in case the operator's files were restored too.
-    /// The operator has signed each, so no node can invent one.
-    async fn collect_registry_entries(&mut self) -> Result<(), DeploymentError> {
+    /// The operator has signed each, so no node can invent one. Without `is_forced`, it fails if one of
+    /// the operator's nodes reports a later version and then does not send it.
+    async fn collect_registry_entries(&mut self, is_forced: bool) -> Result<(), DeploymentError> {
+        let (mut failures, own_nodes) = (Vec::new(), self.deployment.list_nodes());
         for (node, report) in self.update_nodes(self.list_all_nodes()).await {
-            if report
-                .is_ok_and(|report| report.digest.registry_version > self.registry.get_version())
-            {
-                let entries =
-                    pull_registry_entries(&self.endpoint, node, &self.compute_digest()).await;
-                // A member may report any version, and must not be able to block the recovery.
-                _ = self.registry.apply_later_entries(&entries.unwrap_or_default());
+            let Ok(version) = report.map(|report| report.digest.registry_version) else { continue };
+            if version <= self.registry.get_version() {
+                continue;
             }
+            // A member may report any version, and must not be able to block the recovery.
+            match pull_registry_entries(&self.endpoint, node, &self.compute_digest()).await {
+                Ok(entries) => _ = self.registry.apply_later_entries(&entries),
+                Err(error) if own_nodes.contains(&node) => failures.push((node, version, error)),
+                Err(_) => {}
+            }
+        }
+        failures.retain(|(_, version, _)| !is_forced && *version > self.registry.get_version());
+        if let Some((node, version, error)) = failures.first() {
+            return Err(DeploymentError::Timeout {
+                condition: format!("registry version {version}, which {node} holds"),
+                last_error: format!("{error}; --force accepts the loss without it"),
+            });
         }
         self.deployment.write_registry(&self.registry)
     }

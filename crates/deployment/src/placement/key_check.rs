@@ -65,7 +65,7 @@ impl Operator {
         &self,
         replaced_nodes: &[NodeId],
     ) -> Result<(), DeploymentError> {
-        let Ok(registry) = self.pull_registry().await else { return Ok(()) };
+        let Ok(registry) = self.find_running_registry().await? else { return Ok(()) };
         let nodes_without_key = self.list_nodes_without_key(&registry, [])?;
         let checks = nodes_without_key.iter().map(async |(key, nodes)| {
             let (node, path) = nodes.iter().find(|(node, _)| replaced_nodes.contains(node))?;

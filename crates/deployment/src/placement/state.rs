@@ -77,8 +77,7 @@ impl Placement {
     /// Returns `None` for a deployment without a controller.
     pub fn read(deployment: &Deployment) -> Result<Option<Self>, DeploymentError> {
         let path = deployment.get_root().join(PLACEMENT_FILE);
-        let read = path.exists().then(|| PLACEMENT.read(&path, Some(deployment.get_network_id())));
-        Ok(read.transpose()?.map(|(_, placement)| placement))
+        Ok(PLACEMENT.read_if_present(&path, deployment.get_network_id())?)
     }
 
     pub fn write(&self, deployment: &Deployment) -> Result<(), DeploymentError> {

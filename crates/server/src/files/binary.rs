@@ -5,7 +5,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{NetworkId, decode, encode};
 
-use super::read_prefix;
+use super::{is_file_present, read_prefix};
 use crate::{ConfigError, ConfigErrorCode};
 
 const FORMAT_VERSION: u8 = 1;
@@ -60,6 +60,15 @@ impl FileKind {
         expected_network: Option<NetworkId>,
     ) -> Result<(NetworkId, T), ConfigError> {
         self.decode(path, &read_prefix(path, u64::MAX)?, expected_network)
+    }
+
+    /// Returns `None` only if the file is known not to exist.
+    pub fn read_if_present<T: BorshDeserialize>(
+        self,
+        path: &Path,
+        network: NetworkId,
+    ) -> Result<Option<T>, ConfigError> {
+        is_file_present(path)?.then(|| Ok(self.read(path, Some(network))?.1)).transpose()
     }
 
     /// Reads only the value's first field, which has the fixed size of a `T`.

@@ -39,7 +39,7 @@ pub fn replace_key_file(path: &Path, key: &SecretKey) -> Result<(), DeploymentEr
 
 /// An interruption leaves no file or a complete one.
 pub fn read_or_create_key_file(path: &Path) -> Result<SecretKey, DeploymentError> {
-    if !path.exists() {
+    if !super::is_file_present(path)? {
         replace_key_file(path, &generate_key())?;
     }
     Ok(read_key_file(path)?)

@@ -28,6 +28,11 @@ pub fn lock_file(file: io::Result<File>, path: &Path) -> Result<LockedFile, Depl
     }
 }
 
+/// Unlike [`Path::exists`], it does not take an error for absence.
+pub fn is_file_present(path: &Path) -> Result<bool, ConfigError> {
+    path.try_exists().map_err(|error| ConfigError::new(ConfigErrorCode::Unreadable, path, error))
+}
+
 fn read_prefix(path: &Path, max_bytes: u64) -> Result<Vec<u8>, ConfigError> {
     let mut bytes = Vec::new();
     File::open(path)

@@ -50,6 +50,25 @@ fn a_copy_from_before_a_rotation_publishes_no_bundle_without_the_new_key() {
 }
 
 #[test]
+fn an_outdated_copy_is_refused_however_often_a_command_is_repeated() {
+    let mut hosts = Hosts::start();
+    hosts.copy_files("deployment", "stale");
+    hosts.stop_host("a1");
+    hosts.run("deploy replace-host a1 --name a3 --address 127.0.0.9").expect_json();
+    hosts.start_new_host("a3");
+    hosts.run("deploy wait").expect_json();
+    // A node answers a burst of 8 pulls, and then one a second.
+    for command in
+        ["deploy replace-host a1 --name a4 --address 127.0.0.10", "operator rotate-key operator"]
+    {
+        for _ in 0..12 {
+            let outcome = hosts.run(&format!("{command} --deployment stale"));
+            outcome.expect_error(3, "CHANGE_REFUSED", "older or a second copy");
+        }
+    }
+}
+
+#[test]
 fn a_members_chain_is_not_moved_in_without_its_current_key() {
     let mut hosts = Hosts::start_with(Hosts::add_controller_address);
     hosts.admit_member_at(MEMBER_HOSTS);
