@@ -51,6 +51,22 @@ fn roots_and_paths_match_the_reference_at_every_size() {
 }
 
 #[test]
+fn the_multiproof_of_every_range_implies_the_root_only_with_its_leaves() {
+    for size in [16, 33, 100] {
+        let leaves = build_leaves(size);
+        let log = MerkleLog::new(leaves.clone());
+        for (start, end) in (0..size).flat_map(|start| (start..size).map(move |end| (start, end))) {
+            let indexes = Vec::from_iter(start..=end);
+            let (mut proven, proof) =
+                (pair_with_leaves(&indexes, &leaves), log.prove(&indexes).unwrap());
+            assert_eq!(compute_root_from_proof(size, &proven, &proof), Ok(log.get_root()));
+            proven[indexes.len() / 2].1[0] ^= 1;
+            assert_ne!(compute_root_from_proof(size, &proven, &proof), Ok(log.get_root()));
+        }
+    }
+}
+
+#[test]
 fn malformed_index_lists_are_refused() {
     let leaf = hash_leaf(b"leaf");
     assert_eq!(compute_root_from_proof(4, &[], &[leaf]), Err(ProofError::NoLeaf));

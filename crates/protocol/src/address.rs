@@ -7,8 +7,8 @@ use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::{Domain, hash_value};
-use crate::{ParseError, PublicKey};
+use crate::encoding::{Domain, hash_value, hash_values};
+use crate::{Hash, ParseError, PublicKey};
 
 const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("bw");
 /// The prefix, the separator, 32 data characters and 6 checksum characters.
@@ -22,9 +22,18 @@ pub enum WalletKey {
 
 impl WalletKey {
     pub fn compute_address(&self) -> Address {
-        let hash = hash_value(Domain::Address, self);
-        Address(std::array::from_fn(|index| hash[index]))
+        truncate_to_address(hash_value(Domain::Address, self))
     }
+}
+
+/// Returns the address of each of `keys`, in a batch.
+#[inline]
+pub fn compute_addresses(keys: impl IntoIterator<Item = WalletKey>) -> Vec<Address> {
+    hash_values(Domain::Address, keys).into_iter().map(truncate_to_address).collect()
+}
+
+fn truncate_to_address(hash: Hash) -> Address {
+    Address(std::array::from_fn(|index| hash[index]))
 }
 
 /// The first 20 bytes of the hash of a [`WalletKey`]. Written in bech32m with the prefix `bw`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::compute_root_from_proof;
 
-use crate::ledger::{hash_ledger, hash_operation_leaf};
+use crate::ledger::{hash_ledger, hash_operation_leaves};
 use crate::receipt::verify_inclusion;
 use crate::{Certificate, CheckpointCache, Hash, ReceiptError, Registry};
 
@@ -29,19 +29,19 @@ pub enum ReceiptLog {
 impl BatchReceipt {
     pub fn verify(&self, registry: &Registry, cache: &CheckpointCache) -> Result<(), ReceiptError> {
         let header = &self.certificate.header;
-        let compute_root = |size: u32, hash_leaf: fn(&Hash) -> Hash| {
-            let leaves =
-                self.items.iter().map(|(index, hash)| (u64::from(*index), hash_leaf(hash)));
+        let hashes = self.items.iter().map(|(_, hash)| hash);
+        let compute_root = |size: u32, leaves: Vec<Hash>| {
+            let leaves = self.items.iter().map(|(index, _)| u64::from(*index)).zip(leaves);
             compute_root_from_proof(size.into(), &Vec::from_iter(leaves), &self.proof)
         };
         let is_included = match self.log {
             ReceiptLog::Operations { count, authorizations_hash } => {
-                compute_root(count, hash_operation_leaf).is_ok_and(|root| {
+                compute_root(count, hash_operation_leaves(hashes)).is_ok_and(|root| {
                     hash_ledger(count, &root, &authorizations_hash) == header.ledger_hash
                 })
             }
             ReceiptLog::Credits => {
-                compute_root(header.claim_count, |leaf| *leaf) == Ok(header.claim_root)
+                compute_root(header.claim_count, hashes.copied().collect()) == Ok(header.claim_root)
             }
         };
         verify_inclusion(is_included, &self.certificate, registry, cache)

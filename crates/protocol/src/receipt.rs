@@ -11,7 +11,7 @@ use buttonwood_merkle::log::{
 use crate::ledger::{hash_ledger, hash_operation_leaf};
 use crate::{
     Certificate, CertificateError, ChainId, CheckpointCache, ClaimBundle, EpochHeader, Exit, Hash,
-    Height, Registry, SignedOperation, Withdrawal,
+    Height, Registry, SignedOperation, Withdrawal, hash_exits,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,8 +82,8 @@ impl OperationReceipt {
         proof: &[Hash],
     ) -> Option<impl Iterator<Item = Self>> {
         let header = &certificate.header;
-        let leaves = exits.iter().map(|exit| {
-            Some((exit.position.0.checked_sub(header.first_position.0)?, exit.compute_leaf_hash()))
+        let leaves = exits.iter().zip(hash_exits(&exits)).map(|(exit, leaf)| {
+            Some((exit.position.0.checked_sub(header.first_position.0)?, leaf))
         });
         let leaves = leaves.collect::<Option<Vec<_>>>()?;
         let proofs = split_multiproof(header.exit_count.into(), &leaves, proof).ok()?;
@@ -233,7 +233,7 @@ impl EpochTransfers {
             TransferKind::Exits => self.certificate.header.epoch_exit_root,
             TransferKind::Credits => self.certificate.header.claim_root,
         };
-        let leaves = Vec::from_iter(self.transfers.iter().map(Exit::compute_leaf_hash));
+        let leaves = hash_exits(&self.transfers);
         verify_inclusion(compute_root(&leaves) == expected_root, &self.certificate, registry, cache)
     }
 }

@@ -2,6 +2,7 @@
 
 mod api;
 mod files;
+mod hashes;
 mod messages;
 mod proofs;
 mod signatures;
@@ -21,6 +22,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("consistent-witness", proofs::list_witnesses, proofs::run_consistent_witness),
     Target::new("receipts", proofs::list_receipts, proofs::run_receipt),
     Target::new("signatures", signatures::list_batches, signatures::run_batch),
+    Target::new("hashes", hashes::list_batches, hashes::run_batch),
     Target::new("registry", proofs::list_registries, proofs::run_registry),
     Target::new("node-messages", messages::list_messages, messages::run_message),
     Target::new("handshake", messages::list_hellos, messages::run_hello),

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::{hash_node, split_subtree};
+use super::{MIN_BATCH_SIZE, compute_root, hash_node, split_subtree};
 use crate::Hash;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,14 +55,16 @@ pub fn list_proof_subtrees(size: u64, indexes: &[u64]) -> Result<Vec<Range<u64>>
     Ok(subtrees)
 }
 
-/// Returns the root that `proof` implies for `leaves`. `visit_sibling` gets the hash of each child of
-/// a computed node, and the range of `leaves` that is under the other child. For any one leaf, these
-/// hashes are its own proof, in order.
+/// Gets the hash of each child of a computed node, and the range of the proven leaves that is under the
+/// other child. For any one leaf, these hashes are its own proof, in order.
+type SiblingVisitor<'a> = &'a mut dyn FnMut(Range<usize>, &Hash);
+
+/// Returns the root that `proof` implies for `leaves`.
 fn fold_multiproof(
     size: u64,
     leaves: &[(u64, Hash)],
     proof: &[Hash],
-    mut visit_sibling: impl FnMut(Range<usize>, &Hash),
+    mut visitor: Option<SiblingVisitor>,
 ) -> Result<Hash, ProofError> {
     /// `offset` is the number of proven leaves that are left of `subtree`.
     fn fold_subtree(
@@ -70,27 +72,35 @@ fn fold_multiproof(
         leaves: &[(u64, Hash)],
         offset: usize,
         proof: &mut std::slice::Iter<Hash>,
-        visit_sibling: &mut impl FnMut(Range<usize>, &Hash),
+        visitor: &mut Option<SiblingVisitor>,
     ) -> Result<Hash, ProofError> {
+        let is_fully_proven = leaves.len() as u64 == subtree.end - subtree.start;
         match leaves {
             [] => proof.next().copied().ok_or(ProofError::MissingHash),
-            [(_, leaf)] if subtree.end - subtree.start == 1 => Ok(*leaf),
+            [(_, leaf)] if is_fully_proven => Ok(*leaf),
+            _ if is_fully_proven && leaves.len() >= 2 * MIN_BATCH_SIZE && visitor.is_none() => {
+                Ok(compute_root(&Vec::from_iter(leaves.iter().map(|(_, leaf)| *leaf))))
+            }
             _ => {
                 let (left, right) = split_subtree(&subtree);
                 let (left_leaves, right_leaves) =
                     leaves.split_at(leaves.partition_point(|(index, _)| *index < left.end));
                 let right_offset = offset + left_leaves.len();
-                let left = fold_subtree(left, left_leaves, offset, proof, visit_sibling)?;
-                visit_sibling(right_offset..offset + leaves.len(), &left);
-                let right = fold_subtree(right, right_leaves, right_offset, proof, visit_sibling)?;
-                visit_sibling(offset..right_offset, &right);
+                let left = fold_subtree(left, left_leaves, offset, proof, visitor)?;
+                if let Some(visit_sibling) = visitor {
+                    visit_sibling(right_offset..offset + leaves.len(), &left);
+                }
+                let right = fold_subtree(right, right_leaves, right_offset, proof, visitor)?;
+                if let Some(visit_sibling) = visitor {
+                    visit_sibling(offset..right_offset, &right);
+                }
                 Ok(hash_node(&left, &right))
             }
         }
     }
     check_indexes(size, leaves.iter().map(|(index, _)| *index))?;
     let mut proof = proof.iter();
-    let root = fold_subtree(0..size, leaves, 0, &mut proof, &mut visit_sibling)?;
+    let root = fold_subtree(0..size, leaves, 0, &mut proof, &mut visitor)?;
     match proof.len() {
         0 => Ok(root),
         count => Err(ProofError::UnusedHashes { count }),
@@ -103,7 +113,7 @@ pub fn compute_root_from_proof(
     leaves: &[(u64, Hash)],
     proof: &[Hash],
 ) -> Result<Hash, ProofError> {
-    fold_multiproof(size, leaves, proof, |_, _| {})
+    fold_multiproof(size, leaves, proof, None)
 }
 
 /// Returns the proof of each of `leaves` alone, given their multiproof. It compares no root.
@@ -114,9 +124,10 @@ pub fn split_multiproof(
 ) -> Result<Vec<Vec<Hash>>, ProofError> {
     let build_path = |_| Vec::with_capacity(size.max(1).ilog2() as usize + 1);
     let mut paths = Vec::from_iter(leaves.iter().map(build_path));
-    fold_multiproof(size, leaves, proof, |range, sibling| {
+    let mut extend_paths = |range: Range<usize>, sibling: &Hash| {
         paths[range].iter_mut().for_each(|path| path.push(*sibling));
-    })?;
+    };
+    fold_multiproof(size, leaves, proof, Some(&mut extend_paths))?;
     Ok(paths)
 }
 
