@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_protocol::{ChainId, NodeId};
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::{KeyedRateLimiter, RateLimiter};
 use tokio::time::Instant;
 
 use crate::AggregatorSettings;
@@ -18,6 +18,8 @@ const READ_UNITS_PER_SECOND: u64 = 1_000;
 const READ_BURST_SECONDS: u64 = 4;
 /// The operator's own nodes read for many clients.
 const HUB_READ_MULTIPLIER: u64 = 20;
+/// Of the callers that have read in the last seconds.
+const MAX_TRACKED_CALLERS: usize = 1 << 16;
 
 pub struct HeaderLimiter {
     headers_per_second: u64,
@@ -59,8 +61,14 @@ impl HeaderLimiter {
     }
 }
 
-#[derive(Default)]
-pub struct ReadLimiter(BTreeMap<NodeId, RateLimiter>);
+pub struct ReadLimiter(KeyedRateLimiter<NodeId>);
+
+impl Default for ReadLimiter {
+    fn default() -> Self {
+        let burst = READ_UNITS_PER_SECOND * READ_BURST_SECONDS;
+        Self(KeyedRateLimiter::new(READ_UNITS_PER_SECOND, burst, MAX_TRACKED_CALLERS))
+    }
+}
 
 fn get_read_rate(caller: NodeId) -> u64 {
     READ_UNITS_PER_SECOND * if caller.get_chain().is_some() { 1 } else { HUB_READ_MULTIPLIER }
@@ -68,17 +76,18 @@ fn get_read_rate(caller: NodeId) -> u64 {
 
 impl ReadLimiter {
     /// A reply's size is known only afterwards, so a read needs one second of budget in reserve.
-    pub fn check_budget(&self, caller: NodeId, now: Instant) -> Result<(), AggregatorError> {
-        match self.0.get(&caller).map(|limiter| limiter.get_available(now)) {
-            Some(units) if units < get_read_rate(caller) => Err(AggregatorError::Overloaded),
-            _ => Ok(()),
-        }
+    pub fn check_budget(&mut self, caller: NodeId, now: Instant) -> Result<(), AggregatorError> {
+        let has_reserve = self.get_bucket(caller, now).get_available(now) >= get_read_rate(caller);
+        has_reserve.then_some(()).ok_or(AggregatorError::Overloaded)
     }
 
     pub fn charge_units(&mut self, caller: NodeId, units: u64, now: Instant) {
+        self.get_bucket(caller, now).take_saturating(units, now);
+    }
+
+    fn get_bucket(&mut self, caller: NodeId, now: Instant) -> &mut RateLimiter {
         let rate = get_read_rate(caller);
-        let build_limiter = || RateLimiter::new(rate, rate * READ_BURST_SECONDS, now);
-        self.0.entry(caller).or_insert_with(build_limiter).take_saturating(units, now);
+        self.0.get_bucket_with_limits(caller, rate, rate * READ_BURST_SECONDS, now)
     }
 }
 

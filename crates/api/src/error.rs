@@ -15,6 +15,8 @@ impl From<ApiError> for proto::Error {
         Self {
             code: error.code.get_name().into(),
             retriable: Some(error.is_retriable()),
+            retry_after_ms: error.get_retry_delay().as_millis() as u32,
+            server_overloaded: error.is_server_overloaded,
             message: error.message,
             sequencer_index: error.sequencer.map(u32::from),
             sequencer_address: String::new(),
@@ -25,14 +27,25 @@ impl From<ApiError> for proto::Error {
 impl From<proto::Error> for ApiError {
     /// A code from a later version becomes a general one that is retried the same way.
     fn from(error: proto::Error) -> Self {
+        let retry_after_ms = error.retry_after_ms.try_into().unwrap_or(u16::MAX);
+        let is_server_overloaded = error.server_overloaded;
         let Some(code) = find_code(&error.code) else {
             let is_final = error.retriable == Some(false);
             let code = if is_final { ErrorCode::InvalidArgument } else { ErrorCode::Unavailable };
-            return Self::new(code, format_args!("{}: {}", error.code, error.message));
+            let general = Self::new(code, format_args!("{}: {}", error.code, error.message));
+            return Self { retry_after_ms, is_server_overloaded, ..general };
         };
         let sequencer = error.sequencer_index.and_then(|index| index.try_into().ok());
         let is_undecided = error.retriable == Some(true) && !code.is_retriable();
-        Self { code, message: error.message, sequencer, is_undecided }
+        Self {
+            code,
+            message: error.message,
+            sequencer,
+            is_undecided,
+            retry_after_ms,
+            is_chain_overloaded: false,
+            is_server_overloaded,
+        }
     }
 }
 
@@ -60,7 +73,16 @@ pub fn to_connect_error(error: proto::Error) -> ConnectError {
     let code = find_code(&error.code).map_or(RpcCode::Unknown, to_rpc_code);
     let mut detail = ErrorDetail::from_message(DETAIL_TYPE, &error);
     detail.debug = serde_json::to_value(&error).ok();
-    ConnectError::new(code, format!("{}: {}", error.code, error.message)).with_detail(detail)
+    let call_error =
+        ConnectError::new(code, format!("{}: {}", error.code, error.message)).with_detail(detail);
+    match error.retry_after_ms {
+        0 => call_error,
+        // For generic HTTP clients, whose unit is the second.
+        delay_ms => call_error.with_headers(FromIterator::from_iter([(
+            "retry-after".parse().expect("it is a valid header name"),
+            delay_ms.div_ceil(1_000).into(),
+        )])),
+    }
 }
 
 /// Returns the `Error` that a server attached, or `None` for an error of the RPC layer.

@@ -150,6 +150,26 @@ fn every_error_code_survives_a_call_and_is_readable_in_json() {
 }
 
 #[test]
+fn refusal_says_when_to_retry_and_whether_the_server_is_overloaded() {
+    for (delay_ms, expected_ms, expected_header) in
+        [(0, 1, "1"), (1_200, 1_200, "2"), (90_000, 5_000, "5")]
+    {
+        let error =
+            ApiError::from_server_overload("cause", std::time::Duration::from_millis(delay_ms));
+        let sent = to_connect_error(error.clone().into());
+        assert_eq!(sent.response_headers()["retry-after"], expected_header);
+        assert_eq!(read_connect_error(&sent).map(ApiError::from), Some(error));
+        let json: Value = serde_json::from_slice(&sent.to_json()).unwrap();
+        assert_eq!(json["details"][0]["debug"]["retryAfterMs"], expected_ms);
+        assert_eq!(json["details"][0]["debug"]["serverOverloaded"], true);
+    }
+    for code in [ErrorCode::Overloaded, ErrorCode::QuotaExceeded] {
+        let error = proto::Error::from(ApiError::new(code, "cause"));
+        assert!(error.retry_after_ms > 0 && !error.server_overloaded, "{error:?}");
+    }
+}
+
+#[test]
 fn unknown_error_code_keeps_whether_it_is_retriable() {
     for is_retriable in [false, true] {
         let retriable = Some(is_retriable);

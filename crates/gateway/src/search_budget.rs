@@ -1,11 +1,9 @@
 //! Limits how many chains a gateway's searches ask. Any client may use the upper half of the shared
 //! bucket. The lower half is reserved for clients within their own rate, so no client can empty it.
 
-use std::collections::BTreeMap;
-
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::{KeyedRateLimiter, RateLimiter};
 use tokio::time::Instant;
 
 use crate::chain_search::MAX_PAGE_CHAINS;
@@ -15,18 +13,19 @@ const CHAINS_PER_SECOND: u64 = 10_000;
 const RESERVED_CHAINS: u64 = CHAINS_PER_SECOND;
 const CLIENT_CHAINS_PER_SECOND: u64 = 1_000;
 const CLIENT_BURST: u64 = 2 * MAX_PAGE_CHAINS as u64;
-/// Further clients have no rate of their own.
 const MAX_TRACKED_CLIENTS: usize = 4_096;
 
 pub(crate) struct SearchBudget {
     shared: RateLimiter,
-    clients: BTreeMap<ClientId, RateLimiter>,
+    clients: KeyedRateLimiter<ClientId>,
 }
 
 impl SearchBudget {
     pub fn new(now: Instant) -> Self {
         let shared = RateLimiter::new(CHAINS_PER_SECOND, 2 * RESERVED_CHAINS, now);
-        Self { shared, clients: BTreeMap::new() }
+        let clients =
+            KeyedRateLimiter::new(CLIENT_CHAINS_PER_SECOND, CLIENT_BURST, MAX_TRACKED_CLIENTS);
+        Self { shared, clients }
     }
 
     /// Refuses a search of `chain_count` chains while the client's budget is too low for it.
@@ -36,14 +35,7 @@ impl SearchBudget {
         chain_count: usize,
         now: Instant,
     ) -> Result<(), ApiError> {
-        if self.clients.len() >= MAX_TRACKED_CLIENTS {
-            self.clients.retain(|_, limiter| limiter.get_available(now) < CLIENT_BURST);
-        }
-        if self.clients.len() < MAX_TRACKED_CLIENTS {
-            let build_limiter = || RateLimiter::new(CLIENT_CHAINS_PER_SECOND, CLIENT_BURST, now);
-            self.clients.entry(client).or_insert_with(build_limiter);
-        }
-        let own = self.clients.get(&client).map_or(0, |limiter| limiter.get_available(now));
+        let own = self.clients.get_available(&client, now);
         let shared = self.shared.get_available(now);
         if own.min(shared).max(shared.saturating_sub(RESERVED_CHAINS)) >= chain_count as u64 {
             return Ok(());
@@ -52,14 +44,15 @@ impl SearchBudget {
             "this gateway's searches ask {CHAINS_PER_SECOND} chains a second, and while it is busy \
              one client's ask {CLIENT_CHAINS_PER_SECOND}"
         );
-        Err(ApiError::new(ErrorCode::Overloaded, message))
+        let delays = [&self.shared, self.clients.get_bucket(client, now)]
+            .map(|bucket| bucket.compute_refill_time(chain_count as u64, now));
+        Err(ApiError::from_server_overload(message, delays[0].max(delays[1])))
     }
 
     /// Counts one chain of an admitted search.
     pub fn charge_chain(&mut self, client: ClientId, now: Instant) {
-        let is_within_rate =
-            self.clients.get_mut(&client).is_some_and(|limiter| limiter.try_take(1, now));
-        if is_within_rate || self.shared.get_available(now) > RESERVED_CHAINS {
+        if self.clients.try_take(client, 1, now) || self.shared.get_available(now) > RESERVED_CHAINS
+        {
             self.shared.take_saturating(1, now);
         }
     }
@@ -108,6 +101,6 @@ mod tests {
         let now = Instant::now();
         let mut budget = SearchBudget::new(now);
         assert_eq!((0..10_000).filter(|client| run_search(&mut budget, *client, now)).count(), 20);
-        assert!(budget.clients.len() <= MAX_TRACKED_CLIENTS);
+        assert!(budget.clients.get_key_count() <= MAX_TRACKED_CLIENTS);
     }
 }

@@ -1,6 +1,7 @@
 //! The errors that clients see: a stable code, whether to retry, and a message with the cause.
 
 use std::fmt;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
@@ -101,7 +102,20 @@ pub struct ApiError {
     /// refusal, so it is retriable whatever its code.
     #[borsh(skip)]
     pub is_undecided: bool,
+    /// How long the caller should wait before a retry, or 0 for its own backoff. It is positive for
+    /// every `OVERLOADED` and `QUOTA_EXCEEDED`. Read it with [`Self::get_retry_delay`].
+    pub retry_after_ms: u16,
+    /// Set by a sequencer whose queue is full for all clients, so that a gateway forwards less to it.
+    pub is_chain_overloaded: bool,
+    /// Set by a server that has refused the call for its own load, so that another may accept it.
+    #[borsh(skip)]
+    pub is_server_overloaded: bool,
 }
+
+/// The retry delay of a refusal whose cause gives no estimate.
+const DEFAULT_RETRY_AFTER_MS: u16 = 100;
+/// Bounds how long a server, which may lie, can make a client wait.
+pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Both SDKs read the time that follows it, so it must not change.
 const RECORDED_REFUSAL_PREFIX: &str =
@@ -109,7 +123,32 @@ const RECORDED_REFUSAL_PREFIX: &str =
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code, message: message.to_string(), sequencer: None, is_undecided: false }
+        let is_refusal = matches!(code, ErrorCode::Overloaded | ErrorCode::QuotaExceeded);
+        Self {
+            code,
+            message: message.to_string(),
+            sequencer: None,
+            is_undecided: false,
+            retry_after_ms: if is_refusal { DEFAULT_RETRY_AFTER_MS } else { 0 },
+            is_chain_overloaded: false,
+            is_server_overloaded: false,
+        }
+    }
+
+    /// For a limit that admits the call again after about `retry_delay`.
+    pub fn from_overload(message: impl fmt::Display, retry_delay: Duration) -> Self {
+        let retry_after_ms = retry_delay.min(MAX_RETRY_DELAY).as_millis().max(1) as u16;
+        Self { retry_after_ms, ..Self::new(ErrorCode::Overloaded, message) }
+    }
+
+    /// For a limit of this gateway, which says nothing about another one.
+    pub fn from_server_overload(message: impl fmt::Display, retry_delay: Duration) -> Self {
+        Self { is_server_overloaded: true, ..Self::from_overload(message, retry_delay) }
+    }
+
+    /// Returns the least time to wait before a retry, which is at most [`MAX_RETRY_DELAY`].
+    pub fn get_retry_delay(&self) -> Duration {
+        Duration::from_millis(self.retry_after_ms.into()).min(MAX_RETRY_DELAY)
     }
 
     pub fn is_retriable(&self) -> bool {

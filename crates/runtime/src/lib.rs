@@ -14,6 +14,7 @@ mod file_system;
 mod heavy_load;
 mod host;
 mod host_load;
+mod keyed_rate_limiter;
 mod local_time;
 mod locked_file;
 mod native_file_system;
@@ -43,6 +44,7 @@ pub use file_system::{
 pub use heavy_load::{report_epoch_size, set_heavy_load_handler};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use host_load::{HostLoad, HostMeter, HostPage, HostTurn};
+pub use keyed_rate_limiter::KeyedRateLimiter;
 pub use local_time::LocalTime;
 pub use locked_file::LockedFile;
 pub use object_store::ObjectStore;

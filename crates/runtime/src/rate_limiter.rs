@@ -1,5 +1,7 @@
 //! A token bucket. The caller supplies the time.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 
 const NANOTOKENS_PER_TOKEN: u128 = 1_000_000_000;
@@ -25,6 +27,23 @@ impl RateLimiter {
 
     pub fn get_available(&self, now: Instant) -> u64 {
         (self.get_nanotokens(now) / NANOTOKENS_PER_TOKEN) as u64
+    }
+
+    /// Returns how many tokens the bucket lacks of its burst.
+    pub fn get_used(&self, now: Instant) -> u64 {
+        self.burst - self.get_available(now)
+    }
+
+    /// Returns how long it takes until `count` tokens, or the whole burst, are available.
+    pub fn compute_refill_time(&self, count: u64, now: Instant) -> Duration {
+        let shortfall =
+            to_nanotokens(count.min(self.burst)).saturating_sub(self.get_nanotokens(now));
+        let time_ns = shortfall.div_ceil(self.rate_per_second.max(1).into());
+        Duration::from_nanos(time_ns.try_into().unwrap_or(u64::MAX))
+    }
+
+    pub(crate) fn has_limits(&self, rate_per_second: u64, burst: u64) -> bool {
+        (self.rate_per_second, self.burst) == (rate_per_second, burst)
     }
 
     /// Takes `count` tokens if that many are available, and otherwise none.
@@ -57,8 +76,6 @@ impl RateLimiter {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -70,6 +87,8 @@ mod tests {
         limiter.take_saturating(u64::MAX, start);
         assert_eq!(limiter.get_available(start + Duration::from_millis(100)), 10);
         assert_eq!(limiter.get_available(start + Duration::from_secs(100)), 50);
+        let refill_times = [0, 10, 51].map(|count| limiter.compute_refill_time(count, start));
+        assert_eq!(refill_times.map(|time| time.as_millis()), [0, 100, 500]);
     }
 
     #[test]

@@ -3,11 +3,10 @@
 //! Only the work shows whether an item is useful. So a client that has used half of its allowance pays
 //! for each call in advance, and is repaid for the useful items.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::{KeyedRateLimiter, RateLimiter};
 use tokio::time::Instant;
 
 // An invalid item costs about one signature check, so the shared rate is a quarter of a core.
@@ -22,7 +21,7 @@ const MAX_TRACKED_CLIENTS: usize = 1_024;
 
 pub struct InvalidRequestLimiter {
     shared: RateLimiter,
-    clients: BTreeMap<ClientId, RateLimiter>,
+    clients: KeyedRateLimiter<ClientId>,
     failover_item_count: u64,
     failover_ends_at: Instant,
 }
@@ -39,7 +38,11 @@ impl InvalidRequestLimiter {
     pub fn new(now: Instant) -> Self {
         Self {
             shared: RateLimiter::new(SHARED_ITEMS_PER_SECOND, SHARED_BURST_ITEMS, now),
-            clients: BTreeMap::new(),
+            clients: KeyedRateLimiter::new(
+                CLIENT_ITEMS_PER_SECOND,
+                CLIENT_BURST_ITEMS,
+                MAX_TRACKED_CLIENTS,
+            ),
             failover_item_count: FAILOVER_ITEMS,
             failover_ends_at: now + FAILOVER_DURATION,
         }
@@ -55,9 +58,8 @@ impl InvalidRequestLimiter {
     ) -> Option<Prepayment> {
         let item_count = item_count.max(1) as u64;
         let mut prepayment = Prepayment { client, item_count, own_count: 0, shared_count: 0 };
-        if let Some(own) = self.clients.get_mut(&client)
-            && own.get_available(now) < CLIENT_BURST_ITEMS / 2
-        {
+        if self.clients.get_available(&client, now) < CLIENT_BURST_ITEMS / 2 {
+            let own = self.clients.get_bucket(client, now);
             prepayment.own_count = own.get_available(now).min(item_count);
             prepayment.shared_count = item_count - prepayment.own_count;
             self.shared.try_take(prepayment.shared_count, now).then_some(())?;
@@ -80,7 +82,8 @@ impl InvalidRequestLimiter {
         // The shared allowance is repaid first.
         let repaid_count = (own_count + shared_count).saturating_sub(charged_count);
         self.shared.add_tokens(repaid_count.min(shared_count), now);
-        if let Some(own) = self.clients.get_mut(&client) {
+        if self.clients.get_available(&client, now) < CLIENT_BURST_ITEMS {
+            let own = self.clients.get_bucket(client, now);
             let earned_count = free_count.saturating_sub(item_count);
             own.add_tokens(repaid_count.saturating_sub(shared_count) + earned_count, now);
         }
@@ -88,14 +91,7 @@ impl InvalidRequestLimiter {
         if charged_count == 0 {
             return;
         }
-        if self.clients.len() >= MAX_TRACKED_CLIENTS && !self.clients.contains_key(&client) {
-            let lightest =
-                self.clients.iter().max_by_key(|(_, limiter)| limiter.get_available(now));
-            let lightest = *lightest.expect("the table is full").0;
-            self.clients.remove(&lightest);
-        }
-        let build_limiter = || RateLimiter::new(CLIENT_ITEMS_PER_SECOND, CLIENT_BURST_ITEMS, now);
-        let own = self.clients.entry(client).or_insert_with(build_limiter);
+        let own = self.clients.get_bucket(client, now);
         self.shared.take_saturating(charged_count.saturating_sub(own.get_available(now)), now);
         own.take_saturating(charged_count, now);
     }

@@ -68,7 +68,7 @@ impl Endpoint {
     }
 
     async fn run_listener(self, listener: Listener) {
-        let pending = Arc::new(Mutex::new(PendingHandshakes::new(Instant::now())));
+        let pending = Arc::new(Mutex::new(PendingHandshakes::new()));
         loop {
             let (socket, address) = listener.accept().await;
             let (slot, displacement) = oneshot::channel::<()>();

@@ -6,17 +6,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
-use std::time::Duration;
 
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::KeyedRateLimiter;
 use tokio::time::Instant;
 
 /// Every replica of 1,000 chains may connect to one aggregator replica at the same moment.
 const MAX_HANDSHAKES: usize = 4_096;
 /// With a burst of `MAX_HANDSHAKES`. This is about a fifth of a core.
 const HANDSHAKES_PER_SECOND_PER_ADDRESS: u64 = 1_000;
-/// How often the limiters that are full again are removed.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_TRACKED_ADDRESSES: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HandshakeId {
@@ -30,8 +28,7 @@ pub(super) struct PendingHandshakes<T> {
     addresses: BTreeMap<IpAddr, BTreeMap<u64, T>>,
     addresses_by_rank: BTreeSet<(Rank, IpAddr)>,
     /// A limiter outlives its address's handshakes, or each wave of them would get a new burst.
-    limiters: BTreeMap<IpAddr, RateLimiter>,
-    swept_at: Instant,
+    limiters: KeyedRateLimiter<IpAddr>,
     handshake_count: usize,
     next_sequence: u64,
 }
@@ -52,33 +49,17 @@ fn remove_interface_id(address: IpAddr) -> IpAddr {
 }
 
 impl<T> PendingHandshakes<T> {
-    pub fn new(now: Instant) -> Self {
-        let (addresses, addresses_by_rank, limiters) = Default::default();
-        Self {
-            addresses,
-            addresses_by_rank,
-            limiters,
-            swept_at: now,
-            handshake_count: 0,
-            next_sequence: 0,
-        }
-    }
-
-    /// Returns whether `address` is within its rate.
-    fn charge_handshake(&mut self, address: IpAddr, now: Instant) -> bool {
-        let burst = MAX_HANDSHAKES as u64;
-        if now >= self.swept_at + SWEEP_INTERVAL {
-            self.limiters.retain(|_, limiter| limiter.get_available(now) < burst);
-            self.swept_at = now;
-        }
-        let build_limiter = || RateLimiter::new(HANDSHAKES_PER_SECOND_PER_ADDRESS, burst, now);
-        self.limiters.entry(address).or_insert_with(build_limiter).try_take(1, now)
+    pub fn new() -> Self {
+        let (addresses, addresses_by_rank) = Default::default();
+        let (rate, burst) = (HANDSHAKES_PER_SECOND_PER_ADDRESS, MAX_HANDSHAKES as u64);
+        let limiters = KeyedRateLimiter::new(rate, burst, MAX_TRACKED_ADDRESSES);
+        Self { addresses, addresses_by_rank, limiters, handshake_count: 0, next_sequence: 0 }
     }
 
     /// Returns `None` if `address` exceeds its rate.
     pub fn insert(&mut self, address: IpAddr, handshake: T, now: Instant) -> Option<HandshakeId> {
         let (address, sequence) = (remove_interface_id(address), self.next_sequence);
-        self.charge_handshake(address, now).then_some(())?;
+        self.limiters.try_take(address, 1, now).then_some(())?;
         let handshakes = self.addresses.entry(address).or_default();
         self.addresses_by_rank.remove(&(get_rank(handshakes), address));
         handshakes.insert(sequence, handshake);
@@ -111,13 +92,14 @@ impl<T> PendingHandshakes<T> {
 #[cfg(test)]
 mod tests {
     use std::rc::Rc;
+    use std::time::Duration;
 
     use super::*;
 
     #[test]
     fn flooding_addresses_displace_only_their_own_handshakes() {
         let now = Instant::now();
-        let mut pending = PendingHandshakes::new(now);
+        let mut pending = PendingHandshakes::new();
         let (peer, flood) = (Rc::new(()), Rc::new(()));
         for _ in 0..100 {
             pending.insert([192, 0, 2, 1].into(), peer.clone(), now).unwrap();
@@ -137,7 +119,7 @@ mod tests {
     #[test]
     fn address_that_ends_its_handshakes_between_waves_stays_within_its_rate() {
         let start = Instant::now();
-        let (mut pending, mut admitted_count) = (PendingHandshakes::new(start), 0);
+        let (mut pending, mut admitted_count) = (PendingHandshakes::new(), 0);
         for wave in 0..=100 {
             let now = start + Duration::from_millis(100 * wave);
             let flood = (0..1_000).filter_map(|_| pending.insert([192, 0, 2, 1].into(), (), now));
@@ -152,7 +134,7 @@ mod tests {
     #[test]
     fn oldest_handshake_is_displaced_among_equal_addresses() {
         let now = Instant::now();
-        let mut pending = PendingHandshakes::new(now);
+        let mut pending = PendingHandshakes::new();
         let handshakes = Vec::from_iter((0..=MAX_HANDSHAKES).map(Rc::new));
         for (handshake, bits) in handshakes.iter().zip(0_u32..) {
             pending.insert(bits.to_be_bytes().into(), handshake.clone(), now).unwrap();

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use buttonwood_delivery::DeliveryPath;
-use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_CHAINS};
 use buttonwood_protocol::{ChainId, Quota, Registry, VerifiedClaims};
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::KeyedRateLimiter;
 use tokio::time::Instant;
 
 use crate::sequencer::job::{ClaimJob, ClaimOrigin};
@@ -14,12 +14,19 @@ const OVER_QUOTA_BUDGET: Quota = Quota { exits_per_second: 1_000, burst_seconds:
 /// A younger delivery never waits, because its source's quota has just bounded it.
 pub const MIN_BACKLOG_AGE_MS: u64 = 2_500;
 
-#[derive(Default)]
 pub struct ClaimBudgets {
     /// By source, and whether the exits are over quota.
-    limiters: BTreeMap<(ChainId, bool), (Quota, RateLimiter)>,
+    limiters: KeyedRateLimiter<(ChainId, bool)>,
     /// The deliveries that wait for their source's budget. Its credit windows bound each queue.
     deferred: BTreeMap<ChainId, VecDeque<ClaimJob<VerifiedClaims>>>,
+}
+
+impl Default for ClaimBudgets {
+    fn default() -> Self {
+        // Each key brings its own limits.
+        let limiters = KeyedRateLimiter::new(0, 0, 2 * MAX_CHAINS);
+        Self { limiters, deferred: BTreeMap::new() }
+    }
 }
 
 impl ClaimBudgets {
@@ -36,15 +43,11 @@ impl ClaimBudgets {
         let (source, is_over_quota) = (job.bundle.source.chain, job.bundle.inclusion.is_over_quota);
         let record = registry.get_chain(source).filter(|_| !is_over_quota);
         let quota = record.map_or(OVER_QUOTA_BUDGET, |record| record.quota);
-        let build_limiter = || {
-            let burst = quota.get_burst_exits().max(MAX_BUNDLE_EXITS as u64);
-            (quota, RateLimiter::new(quota.exits_per_second.into(), burst, now))
-        };
-        let entry = self.limiters.entry((source, is_over_quota)).or_insert_with(build_limiter);
-        if entry.0 != quota {
-            *entry = build_limiter();
-        }
-        let mut charged_count = entry.1.get_available(now).min(count as u64);
+        let (rate, burst) =
+            (quota.exits_per_second.into(), quota.get_burst_exits().max(MAX_BUNDLE_EXITS as u64));
+        let bucket =
+            self.limiters.get_bucket_with_limits((source, is_over_quota), rate, burst, now);
+        let mut charged_count = bucket.get_available(now).min(count as u64);
         if let ClaimOrigin::Relayer { path, .. } = &mut job.origin
             && (charged_count < count as u64 || self.deferred.contains_key(&source))
         {
@@ -56,7 +59,7 @@ impl ClaimBudgets {
             // The cursor must not pass the deliveries that it overtakes.
             (*path, charged_count) = (DeliveryPath::Rescan, count as u64);
         }
-        entry.1.take_saturating(charged_count, now);
+        bucket.take_saturating(charged_count, now);
         Some((job, charged_count as usize))
     }
 
