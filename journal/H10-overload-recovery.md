@@ -20,4 +20,4 @@ Irregular ones do, although they affect all replicas equally: a peer's probe pas
 the last four rows, and the other tests of `sick_leaders.rs` passed. It is not included: it came too late for a test on real processes, delays a needed handover by a probe, and leaves the
 lost throughput, which one run showed without any handover of the aggregator. It is the next thing to try.
 
-**Expected failure.** `known_issue_h10_starved_gateways_move_no_leader` is the fourth row. The lost throughput has only the script, which needs cores of its own.
+**Test.** `starved_gateways_move_no_leader` is the fourth row, and passes with [probes on a symptom](probes-on-a-symptom.md). The lost throughput has only the script, which needs cores of its own.

@@ -2,7 +2,7 @@
 
 use buttonwood_node::{NodeContext, PoolProbe, RegistryCache};
 use buttonwood_protocol::NodeId;
-use buttonwood_replication::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
+use buttonwood_replication::{LeaderCheck, LeaderDependency, MAX_LEADER_CHECK_TIME};
 use buttonwood_runtime::BoxFuture;
 
 /// One chain replica suffices: a sequencer that alone cannot reach the leader hands over itself.
@@ -26,25 +26,29 @@ impl CallerCheck {
 }
 
 impl LeaderCheck for CallerCheck {
-    fn has_symptom(&self) -> BoxFuture<'_, bool> {
-        // The network has one such leader, so it can afford the full test every time.
-        Box::pin(async { true })
+    fn list_suspects(&self) -> BoxFuture<'_, Vec<LeaderDependency>> {
+        // This leader cannot tell a lost caller from an idle one. The network has only one such leader, so
+        // its three pings a second do not grow with the chains.
+        Box::pin(async { LeaderDependency::ALL.into() })
     }
 
-    fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>> {
-        Box::pin(async {
-            let registry = self.registry.get();
-            let (has_chain, has_checkers, has_gateway) = tokio::join!(
-                self.chains.reaches_any(|node| node.get_chain().is_some(), MAX_LEADER_CHECK_TIME),
-                self.checkers.reaches_checkers(&registry, MAX_LEADER_CHECK_TIME),
-                self.gateways
-                    .reaches_any(|node| matches!(node, NodeId::Gateway(_)), MAX_LEADER_CHECK_TIME)
-            );
-            LeaderNeed::list_missing([
-                (LeaderNeed::Chains, has_chain),
-                (LeaderNeed::Checkers, has_checkers),
-                (LeaderNeed::Gateways, has_gateway),
-            ])
+    fn reaches_dependency(&self, dependency: LeaderDependency) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let limit = MAX_LEADER_CHECK_TIME;
+            match dependency {
+                LeaderDependency::Chains => {
+                    self.chains.reaches_any(|node| node.get_chain().is_some(), limit).await
+                }
+                LeaderDependency::Checkers => {
+                    self.checkers.reaches_checkers(&self.registry.get(), limit).await
+                }
+                LeaderDependency::Gateways => {
+                    self.gateways
+                        .reaches_any(|node| matches!(node, NodeId::Gateway(_)), limit)
+                        .await
+                }
+                _ => true,
+            }
         })
     }
 }

@@ -11,17 +11,18 @@ use buttonwood_transport::{Endpoint, RpcClient, Service};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::announcement::{AnnouncementService, PROBE_PADDING_BYTES};
 
 /// How long the nodes that answered last have before others are asked as well.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
-/// Beyond the required count.
-const MAX_SAMPLED_NODES: usize = 16;
+/// How many nodes beyond the required count are asked after each further delay. Each costs a handshake, so a
+/// congested host asks only the first ones.
+const HEDGED_NODE_COUNTS: [usize; 2] = [3, 16];
 /// An answer that came too late for its probe counts for the next one, if it is at most this old.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(5);
-/// A probe closes the connections that no probe has used for this long.
+/// A connection is closed once no probe has used it for this long.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 pub struct PoolProbe {
@@ -45,6 +46,8 @@ struct Member {
     /// At most one, which outlasts its probe.
     calls: JoinSet<()>,
     used_at: Instant,
+    /// One task, which closes the connection once it is idle.
+    idle_timer: JoinSet<()>,
 }
 
 impl PoolProbe {
@@ -78,7 +81,7 @@ impl PoolProbe {
     }
 
     /// Returns whether `required_count` of `nodes` answer within `max_duration`, or have answered the
-    /// previous probe after it failed. It asks the last responders, and then a random sample.
+    /// previous probe after it failed. It asks the last responders or as many others, and then ever more.
     pub async fn reaches_enough(
         &self,
         nodes: Vec<NodeId>,
@@ -107,16 +110,17 @@ impl PoolProbe {
             responders
         };
         let find_responders = async {
-            self.start_calls(&first_nodes);
-            if first_nodes.len() >= required_count
-                && let Ok(responders) = timeout(HEDGE_DELAY, wait_for_responders()).await
-            {
-                return responders;
-            }
+            let host = self.endpoint.get_host();
             let mut sample = nodes.clone();
-            sample.sort_by_cached_key(|_| self.endpoint.get_host().get_random_u64());
-            sample.truncate(required_count + MAX_SAMPLED_NODES);
-            self.start_calls(&sample);
+            sample.sort_by_cached_key(|node| (!first_nodes.contains(node), host.get_random_u64()));
+            let stage_count = if host.is_congested() { 1 } else { HEDGED_NODE_COUNTS.len() };
+            self.start_calls(sample.iter().take(required_count));
+            for extra_count in &HEDGED_NODE_COUNTS[..stage_count] {
+                if let Ok(responders) = timeout(HEDGE_DELAY, wait_for_responders()).await {
+                    return responders;
+                }
+                self.start_calls(sample.iter().take(required_count + extra_count));
+            }
             wait_for_responders().await
         };
         let responders = timeout_at(started_at + max_duration, find_responders).await;
@@ -126,14 +130,20 @@ impl PoolProbe {
     }
 
     /// Calls each of `nodes` that has no call in flight.
-    fn start_calls(&self, nodes: &[NodeId]) {
+    fn start_calls<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         for &node in nodes {
             let member = state.members.entry(node).or_insert_with(|| {
                 let client = RpcClient::new(&self.endpoint, node);
-                Member { client, calls: JoinSet::new(), used_at: now }
+                Member { client, calls: JoinSet::new(), used_at: now, idle_timer: JoinSet::new() }
             });
             member.used_at = now;
+            let client = member.client.clone();
+            member.idle_timer = JoinSet::new();
+            member.idle_timer.spawn(async move {
+                sleep(MAX_IDLE_TIME).await;
+                client.close_connection();
+            });
             member.calls.try_join_next();
             if member.calls.is_empty() {
                 let (client, answer_times) = (member.client.clone(), self.answer_times.clone());
@@ -212,6 +222,21 @@ mod tests {
         pool.answers.add_permits(100);
         assert!(pool.run_probe(CHECKERS.len(), LONG_TIMEOUT).await);
         assert_eq!(pool.connections.lock().len(), CHECKERS.len());
+    }
+
+    #[tokio::test]
+    async fn connection_closes_without_a_further_probe() {
+        let pool = Pool::start().await;
+        pool.answers.add_permits(100);
+        assert!(pool.run_probe(CHECKERS.len(), LONG_TIMEOUT).await);
+        // The server's connection holds the other reference to its peer's record.
+        let is_any_open = || pool.connections.lock().iter().any(|peer| Arc::strong_count(peer) > 1);
+        assert!(is_any_open());
+        let deadline = Instant::now() + LONG_TIMEOUT;
+        while is_any_open() {
+            assert!(Instant::now() < deadline, "a connection is still open");
+            sleep(SHORT_TIMEOUT).await;
+        }
     }
 
     #[tokio::test]

@@ -1,6 +1,6 @@
 //! What a replica's tasks share, independent of the state machine's type.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
 use crate::history::{History, HistoryFile, HistoryState, StoredHistory};
-use crate::leader_fitness::LeaderCheck;
+use crate::leadership::{LeaderCheck, RedirectSeries};
 use crate::log::Log;
 use crate::messages::Refusal;
 use crate::peers::Peers;
@@ -77,6 +77,9 @@ pub(crate) struct ReplicaContext {
     /// Weak, because the check holds the replica.
     pub leader_check: OnceLock<Weak<dyn LeaderCheck>>,
     pub leader_contact: LeaderContact,
+    pub redirects: Mutex<RedirectSeries>,
+    /// Set by a follower's `ReportRedirects`, and cleared by the next check of the dependencies.
+    pub has_unserved_callers: AtomicBool,
     gate: Mutex<Gate>,
 }
 
@@ -187,6 +190,8 @@ impl ReplicaContext {
             partial_import: watch::Sender::new(None),
             leader_check: OnceLock::new(),
             leader_contact: LeaderContact::new(),
+            redirects: Mutex::default(),
+            has_unserved_callers: AtomicBool::new(false),
             gate: Mutex::new(gate),
         });
         let mut tasks = JoinSet::new();

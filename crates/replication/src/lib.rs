@@ -21,8 +21,7 @@ mod gate;
 mod gate_rounds;
 mod history;
 mod lazy_follower;
-mod leader_fitness;
-mod leader_placement;
+mod leadership;
 mod log;
 mod log_adapter;
 mod messages;
@@ -58,7 +57,7 @@ pub use backup::{
 };
 pub use context::LOG_DIRECTORY;
 pub use error::{AdminError, NotLeader, ReplicationError};
-pub use leader_fitness::{LeaderCheck, LeaderNeed, MAX_LEADER_CHECK_TIME};
+pub use leadership::{LeaderCheck, LeaderDependency, MAX_LEADER_CHECK_TIME};
 pub use repair::StoragePart;
 pub use replica::Replica;
 pub use role::Role;

@@ -14,7 +14,7 @@ use openraft::raft::{
 };
 
 use crate::history::{HistoryState, LegacyLog};
-use crate::leader_fitness::{Impairment, LeaderNeed};
+use crate::leadership::{LeaderDependency, LeaderFault};
 use crate::raft_types::Types;
 use crate::types::{Entry, HardState, LogId, MAX_COMMAND_BYTES, Vote};
 
@@ -165,9 +165,9 @@ pub(crate) enum ControlRequest {
     },
     /// Only a follower that is past its gate and may campaign answers it.
     GetAppliedIndex,
-    /// Asks whether the receiver would be a better leader than the sender, which has this impairment.
-    CompareFitness(Impairment),
-    ListMissingNeeds,
+    /// Asks whether the receiver would be a better leader than the sender, which has this fault.
+    CompareFitness(LeaderFault),
+    ListMissingDependencies,
     Ping,
     /// Asks a follower whether the leader of this vote is silent towards it too.
     ConfirmSilence(Vote),
@@ -175,6 +175,8 @@ pub(crate) enum ControlRequest {
     GetLastLogId {
         padding: Vec<u8>,
     },
+    /// Tells a leader that callers keep coming back to this follower, as if they could not reach it.
+    ReportRedirects,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -248,7 +250,7 @@ pub(crate) enum Response {
     StateChunk(Vec<u8>),
     StateSent,
     IsFitter(bool),
-    MissingNeeds(Vec<LeaderNeed>),
+    MissingDependencies(Vec<LeaderDependency>),
     Pong,
     SilenceConfirmed {
         last_log_id: Option<LogId>,

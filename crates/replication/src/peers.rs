@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::ReplicationSettings;
 use crate::history::{HistoryFence, HistoryState};
 use crate::lazy_follower::LazyFollower;
-use crate::leader_fitness::FITNESS_CALL_TIMEOUT;
+use crate::leadership::FITNESS_CALL_TIMEOUT;
 use crate::log::Log;
 use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
 use crate::pre_vote_block::PreVoteBlock;
@@ -226,7 +226,7 @@ impl Peers {
     ) -> Result<Response, PeerError> {
         let timeout = match request {
             ControlRequest::Vote(_) => self.call_timeout.max(VOTE_TIMEOUT),
-            ControlRequest::CompareFitness(_) | ControlRequest::ListMissingNeeds => {
+            ControlRequest::CompareFitness(_) | ControlRequest::ListMissingDependencies => {
                 FITNESS_CALL_TIMEOUT
             }
             _ => self.call_timeout,

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::admin::{get_status, serve_admin};
 use crate::context::{ReplicaContext, StoredState};
-use crate::leader_placement::hand_over_before_stop;
+use crate::leadership::{hand_over_before_stop, report_redirect};
 use crate::log::inspect_log;
 use crate::raft_types::{Command, Output, Raft};
 use crate::state::{Loader, TypedState};
@@ -111,9 +111,10 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// To be called when a client is redirected, which may have come because the leader is silent. A
-    /// follower then pings its leader, unless it has just heard from it.
+    /// follower then pings its leader, unless it has just heard from it, and tells it of callers that keep coming back.
     pub fn request_leader_ping(&self) {
         self.handle.context.leader_contact.request_ping();
+        report_redirect(&self.handle.context);
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

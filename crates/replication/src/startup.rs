@@ -14,8 +14,7 @@ use crate::failover::{campaign_if_former_leader, replace_outdated_candidates};
 use crate::failure_detector::replace_silent_leaders;
 use crate::gate_rounds::{GateRounds, Restarting};
 use crate::history::{LegacyLog, record_catch_up, save_history_file};
-use crate::leader_fitness::hand_over_when_impaired;
-use crate::leader_placement::follow_leader_preference;
+use crate::leadership::{follow_leader_preference, hand_over_on_fault};
 use crate::log_adapter::LogStorage;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
@@ -65,7 +64,7 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     tasks.spawn(request_fresh_heartbeats(context.clone(), raft.clone()));
     tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());
-    tasks.spawn(async move { hand_over_when_impaired(&task_context, &task_raft).await });
+    tasks.spawn(async move { hand_over_on_fault(&task_context, &task_raft).await });
     let (task_context, task_raft) = (context.clone(), raft.clone());
     tasks.spawn(async move { replace_outdated_candidates(&task_context, &task_raft).await });
     tokio::join!(

@@ -1,11 +1,14 @@
 //! A connection's unsent bytes and its close status, shared between its users and its task.
 
+use std::sync::Arc;
 use std::task::Waker;
 
 use buttonwood_protocol::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
+use crate::endpoint::PeerHealth;
 use crate::{TransferProgress, TransportError};
 
 pub(crate) struct SendQueue {
@@ -26,6 +29,8 @@ struct State {
     task: Option<Waker>,
     is_finished: bool,
     error: Option<TransportError>,
+    /// Of an established connection that this node has dialed, until it closes.
+    health: Option<Arc<PeerHealth>>,
 }
 
 impl State {
@@ -129,11 +134,18 @@ impl SendQueue {
     /// Closes the connection at once. The first error is kept.
     pub fn close(&self, error: TransportError) {
         let mut state = self.state.lock();
+        if let (Some(health), TransportError::Unresponsive { .. }) = (state.health.take(), &error) {
+            health.record_stall(self.peer, Instant::now());
+        }
         state.error.get_or_insert(error);
         state.frames = Vec::new();
         state.wake_task();
         drop(state);
         self.changed.notify_waiters();
+    }
+
+    pub fn report_stalls_to(&self, health: Arc<PeerHealth>) {
+        self.state.lock().health = Some(health);
     }
 
     pub fn get_error(&self) -> Option<TransportError> {

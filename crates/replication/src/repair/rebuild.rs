@@ -15,7 +15,7 @@ use super::{RETRY_INTERVAL, StoragePart, wait_for_damage};
 use crate::Role;
 use crate::applier::{APPLIED_ID_KEY, Applier, FlushedState, decode_applied_id};
 use crate::context::ReplicaContext;
-use crate::leader_placement::hand_over_before_stop;
+use crate::leadership::hand_over_before_stop;
 use crate::messages::Refusal;
 use crate::peers::PeerError;
 use crate::types::{LogId, get_next_index, list_peers};

@@ -2,7 +2,7 @@
 
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
 use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
-use buttonwood_simulation::{Cluster, Configuration, Workload};
+use buttonwood_simulation::{Cluster, Configuration, Task, Workload};
 use buttonwood_transport::testing::list_replicas;
 
 use crate::support::*;
@@ -124,13 +124,21 @@ fn a_sequencer_that_alone_cannot_reach_the_relayers_hands_over() {
 }
 
 #[test]
-fn a_leader_that_alone_cannot_reach_the_gateways_hands_over() {
-    for group in GROUPS {
-        cut_leader_off(group, |node| matches!(node, NodeId::Gateway(_)));
-    }
+fn an_aggregator_leader_that_alone_cannot_reach_the_gateways_hands_over() {
+    cut_leader_off(GroupId::Aggregator, |node| matches!(node, NodeId::Gateway(_)));
 }
 
-/// Requires that the leader of `group` hands over after `inject_fault` on its machine, in an idle network.
+#[test]
+fn a_sequencer_that_alone_cannot_reach_the_gateways_hands_over() {
+    assert_leader_hands_over(GroupId::Chain(SOURCE), |cluster, machine| {
+        let gateways = cluster.list_machines(&[0, 1, 2, 3].map(NodeId::Gateway));
+        cluster.simulation.block_links(&[machine], &gateways);
+        cluster.simulation.block_links(&gateways, &[machine]);
+    });
+}
+
+/// Requires that the leader of `group` hands over after `inject_fault` on its machine, and does not lead
+/// again. An idle sequencer probes nothing, so a client makes one call, whose receipt must meet the deadline.
 fn assert_leader_hands_over(group: GroupId, inject_fault: impl Fn(&mut Cluster, MachineId)) {
     let mut cluster = start_cluster();
     let leader = cluster.wait_for_leader(group);
@@ -138,9 +146,17 @@ fn assert_leader_hands_over(group: GroupId, inject_fault: impl Fn(&mut Cluster, 
     cluster.simulation.run_for(10 * SECOND);
     let machine = cluster.get_machine(leader);
     inject_fault(&mut cluster, machine);
+    let withdrawal = (group != GroupId::Aggregator).then(|| {
+        cluster.spawn_task(GATEWAY, |client| async move {
+            // Its receipt has about 12 kB, and its entry much less.
+            let withdrawal = sign_withdrawal(&client, 100, ClaimMode::Manual);
+            client.submit_operations(vec![withdrawal]).await;
+        })
+    });
     for _ in 0..3 {
         cluster.simulation.run_for(DEADLINE_SECONDS * SECOND);
         assert_ne!(cluster.wait_for_leader(group), leader);
+        assert!(withdrawal.as_ref().is_none_or(Task::is_finished));
     }
     assert_transfer_settles(&mut cluster);
 }
@@ -231,12 +247,9 @@ fn a_failure_that_all_replicas_share_moves_no_leader_even_when_it_ends() {
     }
 }
 
-/// Expected failure. Delete `should_panic` with the fix.
-///
 /// The gateways get under 1% of the time, as on an overloaded core. That affects all replicas equally.
 #[test]
-#[should_panic(expected = "starved gateways have moved the aggregator's leader")]
-fn known_issue_h10_starved_gateways_move_no_leader() {
+fn starved_gateways_move_no_leader() {
     let mut cluster = start_cluster();
     let gateways = cluster.list_machines(&[0, 1, 2, 3].map(NodeId::Gateway));
     let leader = cluster.wait_for_leader(GroupId::Aggregator);

@@ -3,6 +3,7 @@
 mod fencing;
 mod inbound;
 mod outbound;
+mod peer_health;
 mod pending_handshakes;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use self::inbound::Registration;
+pub(crate) use self::peer_health::PeerHealth;
 use crate::connection_table::{ConnectionTable, Direction, is_exempt_from_fence};
 use crate::handshake::Identity;
 use crate::send_queue::SendQueue;
@@ -46,6 +48,7 @@ struct Shared {
     aggregator_keys: Mutex<Arc<[PublicKey]>>,
     services: Mutex<BTreeMap<u8, Registration>>,
     connections: Arc<ConnectionTable>,
+    health: Arc<PeerHealth>,
     listeners: Mutex<JoinSet<()>>,
 }
 
@@ -74,6 +77,7 @@ impl Endpoint {
             aggregator_keys: Mutex::default(),
             services: Mutex::default(),
             connections,
+            health: Arc::default(),
             listeners: Mutex::default(),
         }))
     }

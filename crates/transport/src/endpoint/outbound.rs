@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use buttonwood_protocol::{NodeId, PublicKey, RegistryUpdate};
+use tokio::time::Instant;
 
 use super::fencing::MAX_KEY_ROTATIONS;
 use super::{Endpoint, limit_handshake_time};
@@ -61,12 +62,15 @@ impl Endpoint {
         let address =
             self.0.directory.get_address(node).ok_or(TransportError::UnknownNode { node })?;
         let key_rotations = self.get_key_rotations();
+        self.0.health.record_attempt(node, Instant::now());
         // Boxed, so that the handshake's state does not stay in the connection's task.
         let exchange = Box::pin(self.exchange_hellos(&address, node, service_id, &key_rotations));
         let (hello, stream, tls_key) = limit_handshake_time(exchange)
             .await
             .map_err(|error| TransportError::Connect { node, address, cause: error.to_string() })?;
 
+        self.0.health.record_handshake(node, Instant::now());
+        queue.report_stalls_to(self.0.health.clone());
         let reject = |refusal| TransportError::Unauthenticated { node, refusal };
         let identity = hello.map_err(reject)?.map_err(|refusal| match refusal {
             Refusal::OldIncarnation { node: replaced, highest, .. } if replaced == node => {

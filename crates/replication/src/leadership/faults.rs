@@ -3,11 +3,10 @@
 //! A leader hands over only to a peer that lacks less, by the same test, and only if it still fails
 //! that test afterwards. So neither a failure that all replicas share nor its end moves a leader.
 
-use std::sync::Weak;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_runtime::{Backoff, BoxFuture};
+use buttonwood_runtime::Backoff;
 use buttonwood_transport::RpcClient;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -15,18 +14,18 @@ use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::dependencies::{check_dependencies, lacks_less};
+use super::symptoms::ProbeSchedule;
+use super::{LeaderDependency, MAX_LEADER_CHECK_TIME, hand_over};
 use crate::Role;
 use crate::context::ReplicaContext;
-use crate::leader_placement::hand_over;
 use crate::log::SYNC_STALL_TIME;
 use crate::messages::{ControlRequest, ControlService, Refusal, Response};
 use crate::raft_types::Raft;
 use crate::types::{LogId, list_peers};
 
-/// The time within which [`LeaderCheck::list_missing_needs`] returns.
-pub const MAX_LEADER_CHECK_TIME: Duration = Duration::from_secs(1);
-/// Covers a peer's check, and the wait for it to apply the leader's entries.
-pub(crate) const FITNESS_CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Covers a peer's two probes, or the wait for it to apply the leader's entries.
+pub(crate) const FITNESS_CALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 const SYMPTOM_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader that has applied none of its committed entries for this long is waiting for its disk.
 const APPLY_STALL_TIME: Duration = Duration::from_secs(2);
@@ -42,71 +41,35 @@ const MIN_SYNC_SPEEDUP: u32 = 4;
 const MIN_ATTEMPT_PAUSE: Duration = Duration::from_millis(250);
 const MAX_ATTEMPT_PAUSE: Duration = Duration::from_secs(4);
 const BACKOFF_RESET_TIME: Duration = Duration::from_secs(15);
-/// A leader that certifies but misses gateways or relayers waits for as long as congestion stretches this.
-/// On a saturated machine their probes time out at random, and a handover only adds load.
-const CONGESTION_PAUSE: Duration = Duration::from_millis(500);
-/// Likewise for a stalled sync, whose thread may only be waiting for a CPU.
+/// After a stalled sync, whose thread may only be waiting for a CPU, a leader waits for as long as congestion
+/// lengthens this.
 const SYNC_CONGESTION_PAUSE: Duration = Duration::from_millis(100);
-
-/// What a leader needs besides its quorum and its key, the least important first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum LeaderNeed {
-    /// Two sequencers that reach most of the relayers have one in common.
-    MostRelayers,
-    Gateways,
-    Relayers,
-    Checkers,
-    Aggregator,
-    Chains,
-}
-
-impl LeaderNeed {
-    /// Takes each need with whether it is met.
-    pub fn list_missing(results: impl IntoIterator<Item = (Self, bool)>) -> Vec<Self> {
-        results.into_iter().filter_map(|(need, is_met)| (!is_met).then_some(need)).collect()
-    }
-}
-
-/// A role's test of whether this replica can do a leader's job.
-pub trait LeaderCheck: Send + Sync {
-    /// Called on the leader every second, so it is cheap. `true` starts the full test.
-    fn has_symptom(&self) -> BoxFuture<'_, bool>;
-    /// The full test, on a leader or a follower.
-    fn list_missing_needs(&self) -> BoxFuture<'_, Vec<LeaderNeed>>;
-}
 
 /// What a successor must do better.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Impairment {
+pub(crate) enum LeaderFault {
     StalledSync {
         age_ms: u64,
     },
     StalledApply {
         committed_id: LogId,
     },
-    /// The most important first, so that the lesser list is the lesser impairment.
-    MissingNeeds(Vec<LeaderNeed>),
+    /// The most important first, so that the lesser list is the lesser fault.
+    MissingDependencies(Vec<LeaderDependency>),
     /// The appends of `leader` to both followers have timed out since its last commit.
     LostAppends {
         leader: u8,
     },
 }
 
-pub(crate) async fn list_missing_needs(context: &ReplicaContext) -> Vec<LeaderNeed> {
-    let Some(check) = context.leader_check.get().and_then(Weak::upgrade) else { return Vec::new() };
-    let mut needs = check.list_missing_needs().await;
-    needs.sort_unstable_by(|left, right| right.cmp(left));
-    needs
-}
-
 /// Answers [`ControlRequest::CompareFitness`].
 pub(crate) async fn compare_fitness(
     context: &ReplicaContext,
-    impairment: Impairment,
+    fault: LeaderFault,
 ) -> Result<Response, Refusal> {
     let (raft, log) = (context.get_raft()?, &context.peers.log);
-    let is_fitter = match impairment {
-        Impairment::StalledSync { age_ms } => {
+    let is_fitter = match fault {
+        LeaderFault::StalledSync { age_ms } => {
             let max_duration = Duration::from_millis(age_ms) / MIN_SYNC_SPEEDUP;
             log.estimate_sync_duration() < max_duration && {
                 // An idle follower has not synced since the stall began.
@@ -116,17 +79,17 @@ pub(crate) async fn compare_fitness(
                 matches!(sync.await, Ok(Ok(())))
             }
         }
-        Impairment::StalledApply { committed_id } => {
+        LeaderFault::StalledApply { committed_id } => {
             context.suspend_apply_batching();
             let wait = raft.wait(Some(MAX_LEADER_CHECK_TIME));
             wait.applied_index_at_least(Some(committed_id.index), "fitness").await.is_ok()
         }
-        Impairment::LostAppends { leader } => {
+        LeaderFault::LostAppends { leader } => {
             log.estimate_sync_duration() < SYNC_STALL_TIME
                 && can_lead_other_follower(context, leader).await
         }
-        Impairment::MissingNeeds(needs) => {
-            list_missing_needs(context).await < needs && log.get_sync_age() < SYNC_STALL_TIME
+        LeaderFault::MissingDependencies(missing) => {
+            lacks_less(context, &missing).await && log.get_sync_age() < SYNC_STALL_TIME
         }
     };
     Ok(Response::IsFitter(is_fitter && matches!(*context.role.borrow(), Role::Follower { .. })))
@@ -156,28 +119,29 @@ async fn hand_over_without_entries(context: &ReplicaContext, successor: u8) {
 }
 
 /// Runs forever.
-pub(crate) async fn hand_over_when_impaired(context: &ReplicaContext, raft: &Raft) {
+pub(crate) async fn hand_over_on_fault(context: &ReplicaContext, raft: &Raft) {
     let mut role = context.role.subscribe();
     // They outlast terms, so that replicas which pass the test but fail as leaders take turns slowly.
     let [mut sync_backoff, mut role_backoff] =
         [(); 2].map(|()| Backoff::new(MIN_ATTEMPT_PAUSE, MAX_ATTEMPT_PAUSE));
+    let mut schedule = ProbeSchedule::new(Instant::now());
     while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
-        let (successor, impairment) = tokio::select! {
+        let (successor, fault) = tokio::select! {
             biased;
             _ = role.changed() => continue,
             found = watch_syncs(context, &mut sync_backoff) => found,
-            found = Box::pin(watch_symptoms(context, raft, &mut role_backoff)) => found,
+            found = Box::pin(watch_symptoms(context, raft, &mut role_backoff, &mut schedule)) => found,
         };
-        tracing::warn!(successor, ?impairment, "handing over to a fitter replica");
-        match impairment {
-            Impairment::LostAppends { .. } => hand_over_without_entries(context, successor).await,
+        tracing::warn!(successor, ?fault, "handing over to a fitter replica");
+        match fault {
+            LeaderFault::LostAppends { .. } => hand_over_without_entries(context, successor).await,
             _ => hand_over(context, successor).await,
         }
     }
 }
 
 /// Returns a successor once the log's sync has stalled here but not there.
-async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, Impairment) {
+async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, LeaderFault) {
     let log = &context.peers.log;
     let is_stalled = || log.get_sync_age() >= SYNC_STALL_TIME;
     loop {
@@ -189,11 +153,11 @@ async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, Im
             continue;
         }
         backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
-        let impairment = Impairment::StalledSync { age_ms: log.get_sync_age().as_millis() as u64 };
-        if let Some(successor) = find_fitter_peer(context, &impairment).await
+        let fault = LeaderFault::StalledSync { age_ms: log.get_sync_age().as_millis() as u64 };
+        if let Some(successor) = find_fitter_peer(context, &fault).await
             && is_stalled()
         {
-            return (successor, impairment);
+            return (successor, fault);
         }
     }
 }
@@ -203,7 +167,8 @@ async fn watch_symptoms(
     context: &ReplicaContext,
     raft: &Raft,
     backoff: &mut Backoff,
-) -> (u8, Impairment) {
+    schedule: &mut ProbeSchedule,
+) -> (u8, LeaderFault) {
     let read_ids = || {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
@@ -230,11 +195,11 @@ async fn watch_symptoms(
         if list_peers(peers.own_index).all(|it| timeout_times[usize::from(it)] > Some(committed_at))
         {
             backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
-            let impairment = Impairment::LostAppends { leader: peers.own_index };
-            if let Some(successor) = find_fitter_peer(context, &impairment).await
+            let fault = LeaderFault::LostAppends { leader: peers.own_index };
+            if let Some(successor) = find_fitter_peer(context, &fault).await
                 && read_ids()[1] == committed_id
             {
-                return (successor, impairment);
+                return (successor, fault);
             }
         }
         if applied_id != progress_id || applied_id >= committed_id {
@@ -244,29 +209,14 @@ async fn watch_symptoms(
             committed_id.filter(|_| progressed_at.elapsed() >= APPLY_STALL_TIME)
         {
             backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
-            let impairment = Impairment::StalledApply { committed_id };
-            if let Some(successor) = find_fitter_peer(context, &impairment).await
+            let fault = LeaderFault::StalledApply { committed_id };
+            if let Some(successor) = find_fitter_peer(context, &fault).await
                 && read_ids()[0] == applied_id
             {
-                return (successor, impairment);
+                return (successor, fault);
             }
-        } else if let Some(check) = context.leader_check.get().and_then(Weak::upgrade)
-            && timeout(MAX_LEADER_CHECK_TIME, check.has_symptom()).await.unwrap_or(true)
-        {
-            let needs = list_missing_needs(context).await;
-            if needs.is_empty() {
-                continue;
-            }
-            if needs.iter().all(|need| *need <= LeaderNeed::Relayers) {
-                pause_if_congested(context, CONGESTION_PAUSE).await;
-            }
-            backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
-            let impairment = Impairment::MissingNeeds(needs.clone());
-            if let Some(successor) = find_fitter_peer(context, &impairment).await
-                && list_missing_needs(context).await >= needs
-            {
-                return (successor, impairment);
-            }
+        } else if let Some(found) = check_dependencies(context, schedule).await {
+            return found;
         }
     }
 }
@@ -277,9 +227,9 @@ async fn pause_if_congested(context: &ReplicaContext, interval: Duration) {
         .await;
 }
 
-/// Returns the first peer that reports that it is free of `impairment`.
-async fn find_fitter_peer(context: &ReplicaContext, impairment: &Impairment) -> Option<u8> {
-    let request = &ControlRequest::CompareFitness(impairment.clone());
+/// Returns the first peer that reports that it is free of `fault`.
+pub(super) async fn find_fitter_peer(context: &ReplicaContext, fault: &LeaderFault) -> Option<u8> {
+    let request = &ControlRequest::CompareFitness(fault.clone());
     let ask_peer = |peer| async move { (peer, context.peers.call_peer(peer, request).await) };
     let mut responses =
         FuturesUnordered::from_iter(list_peers(context.peers.own_index).map(ask_peer));

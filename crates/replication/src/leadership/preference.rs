@@ -1,7 +1,4 @@
 //! Returns leadership to the preferred replica, and hands it over before a planned stop.
-//!
-//! This only affects which replica leads. A handover is an ordinary election, and passes the same
-//! restart gate.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,10 +8,10 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::{LeaderDependency, list_missing_dependencies};
 use crate::Role;
 use crate::admin::get_status;
 use crate::context::ReplicaContext;
-use crate::leader_fitness::list_missing_needs;
 use crate::log::SYNC_STALL_TIME;
 use crate::messages::{ControlRequest, Refusal, Response};
 use crate::types::list_peers;
@@ -123,9 +120,11 @@ async fn wait_for_stable_replica(
         }
         let is_stable = |index: &u8| stable_counts[usize::from(*index)] >= poll_count;
         if let Some(index) = best_candidate.filter(is_stable) {
-            let response = context.peers.call_peer(index, &ControlRequest::ListMissingNeeds).await;
-            if let Ok(Response::MissingNeeds(needs)) = response
-                && (needs.is_empty() || needs <= list_missing_needs(context).await)
+            let response =
+                context.peers.call_peer(index, &ControlRequest::ListMissingDependencies).await;
+            if let Ok(Response::MissingDependencies(needs)) = response
+                && (needs.is_empty()
+                    || needs <= list_missing_dependencies(context, &LeaderDependency::ALL).await)
             {
                 return index;
             }

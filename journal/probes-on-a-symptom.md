@@ -1,0 +1,27 @@
+# Probes on a symptom
+
+## Problem
+
+In release 0.3.0, every sequencer pinged a gateway and a relayer every 4 s, with 10 KiB each way, and the gateway connected back. With 1,500 chains on one
+saturated machine of 32 cores, that ended in a storm: five minutes later every core was still busy, with 584,000 sockets and over 6,000 handovers. Reading the code gave five causes.
+
+| Cause | Change |
+|---|---|
+| The periodic pings timed out at random, and each failure started the full test | A healthy sequencer sends nothing |
+| A certificate counted as late if an epoch was in flight at one sample and the height had not changed since the previous one. That is true of every idle chain, now and then. | The same height must be awaited for 0.9 s, stretched by congestion up to 3 s |
+| The full test probed four pools, on the leader twice and on both followers. A pool's first probe dialed up to 17 members at once. | Only the suspects are probed. A follower probes the rest only if it does better on those. A probe dials the required count, then 3 more, then 16 more on an uncongested host. |
+| A probe's connections were closed only by a later probe, so a follower kept them for ever | They close after 10 s |
+| Nothing bounded the sum over a host | The sequencers of one host take turns at probing, and an overloaded host at handing over |
+
+## Options for the gateways' symptom
+
+| Option | Verdict |
+|---|---|
+| The gateway sends a complaint to a follower | A new service, and a change to every caller |
+| **The follower counts its redirects** | A caller that cannot reach the leader returns in each round of its search. Five redirects over 0.6 s without a gap tell the leader. A client can cause that, but it only starts a probe. |
+
+**The cost of the change:** an idle sequencer that gateways cannot reach hands over only at the first call, which then waits for about 5 s. Three simulation tests required a handover in an
+idle network. They now make one call, whose receipt must meet the deadline.
+
+The aggregator's leader still probes every second. It cannot tell a lost caller from an idle one, and its three pings do not grow with the network. It now repeats the comparison with a peer before it hands over for the
+gateways, which made the test of H10's starved gateways pass. That lowers the chance of such a handover, and does not exclude it.
