@@ -7,6 +7,7 @@
 pub mod check;
 pub mod faults;
 pub mod history;
+pub mod hosts;
 pub mod load;
 mod output_file;
 pub mod recovery_drill;

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use buttonwood_bench::check::{Conclusion, check_history};
-use buttonwood_bench::faults::{FaultyNodeOptions, run_faulty_node};
+use buttonwood_bench::faults::{FaultyNodeOptions, StealCpuOptions, run_faulty_node, steal_cpu};
+use buttonwood_bench::hosts::{LaunchOptions, launch_program};
 use buttonwood_bench::recovery_drill::{DrillOptions, run_drill};
 use buttonwood_bench::run::{
     JoinOptions, MarkFaultOptions, MonitorOptions, PrepareOptions, RunOptions, join_run,
@@ -33,7 +34,7 @@ enum Command {
     /// Writes the hosts' bundles for a run on other hosts.
     Prepare(PrepareOptions),
     /// Starts a cluster, replays a trace, and checks every promise.
-    Run(RunOptions),
+    Run(Box<RunOptions>),
     /// Sends a part of the load of a `run` on another machine.
     Join(JoinOptions),
     /// Measures this host's nodes for a `run` on another machine.
@@ -50,6 +51,12 @@ enum Command {
     /// Runs a node with a wrong clock or a stalling disk. Only `run` starts it.
     #[command(hide = true)]
     FaultyNode(FaultyNodeOptions),
+    /// Runs a program on given cores. Only `run` starts it.
+    #[command(hide = true)]
+    Launch(LaunchOptions),
+    /// Takes a share of each of its cores. Only `run` starts it.
+    #[command(hide = true)]
+    StealCpu(StealCpuOptions),
     /// Runs as a rogue chain or a lying relayer in place of a node. Only `run` starts it.
     #[command(hide = true)]
     RogueNode {
@@ -96,6 +103,8 @@ fn execute_command(command: Command) -> anyhow::Result<Conclusion> {
         Command::Monitor(options) => monitor_host(options).map(|()| Conclusion::Passed),
         Command::MarkFault(options) => mark_fault(options).map(|()| Conclusion::Passed),
         Command::FaultyNode(options) => Ok(run_faulty_node(&options).map(|()| Conclusion::Passed)?),
+        Command::Launch(options) => match launch_program(&options)? {},
+        Command::StealCpu(options) => match steal_cpu(&options)? {},
         Command::RogueNode { config, state_directory, .. } => {
             match buttonwood_rogue::run_rogue_node(&config, state_directory)? {}
         }

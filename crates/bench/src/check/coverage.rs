@@ -22,6 +22,7 @@ impl ReadCounts {
             Request::GetStatus(_) => "a status",
             Request::GetLatestCertificate => "the latest certificate",
             Request::GetBalances { .. } => "balances",
+            Request::ListHistory(_) => "a history",
             Request::GetNetworkStatus => "the network's status",
             Request::Withdraw(_) | Request::Claim { .. } | Request::SubscribeCredits => return,
         };

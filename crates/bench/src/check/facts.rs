@@ -1,11 +1,12 @@
 //! What a history establishes, indexed for the checks and the reports.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{Amount, ChainId, Height, Position, TokenId};
 
-use crate::history::{Epoch, FaultRecord, ObservedExit, Setup};
+use crate::history::{Epoch, FaultRecord, HistoryItem, ObservedExit, ReadType, Setup};
 use crate::trace::{AccountIndex, TokenIndex, Transfer, TransferIndex, build_token_id};
 
 #[derive(Default)]
@@ -34,6 +35,11 @@ pub struct Facts {
     /// Answers with a chain's latest height, which agree with what their own machine had seen.
     pub height_reads: Vec<Read<Height>>,
     pub balance_reads: Vec<BalanceRead>,
+    pub history_reads: Vec<Read<HistoryPage>>,
+    /// Of `--reads-per-transfer`. `None` is a read that failed.
+    pub read_latencies_us: BTreeMap<ReadType, Vec<Option<u32>>>,
+    /// Whether a row settles with its `obtained_us`, and not when any client sees its credit.
+    pub clients_obtain_credits: bool,
     pub call_count: u64,
     /// The calls that an honest chain's replica answered without a gateway and without an error.
     pub direct_reply_count: u64,
@@ -65,6 +71,8 @@ pub struct TransferProgress {
     pub execution: Option<Execution>,
     /// An index into [`Facts::credits`].
     pub credit_index: Option<u32>,
+    /// When the small client that sent it had verified its credit.
+    pub obtained_us: Option<NonZeroU64>,
     pub is_rejected: bool,
     pub is_claim_sent: bool,
 }
@@ -93,6 +101,12 @@ pub struct Read<T> {
     pub received_us: u64,
     pub chain: ChainId,
     pub answer: T,
+}
+
+pub struct HistoryPage {
+    pub account: AccountIndex,
+    pub items: Vec<HistoryItem>,
+    pub has_next_page: bool,
 }
 
 pub struct BalanceRead {
@@ -174,13 +188,17 @@ impl Facts {
 
     /// What the client learns after the load has ended does not finish a row.
     pub fn get_outcome(&self, row: &Transfer, progress: &TransferProgress) -> Outcome {
-        let credit =
-            self.get_credit(progress).filter(|credit| credit.seen_us <= self.load_ended_us);
+        let settled_us =
+            self.get_credit(progress).and_then(|credit| match self.clients_obtain_credits {
+                true => progress.obtained_us.map(NonZeroU64::get),
+                false => Some(credit.seen_us),
+            });
+        let settled_us = settled_us.filter(|time_us| *time_us <= self.load_ended_us);
         let execution = progress.execution.filter(|exit| exit.seen_us <= self.load_ended_us);
-        match (credit, row.get_due_time_ms()) {
-            (Some(credit), _) => {
+        match (settled_us, row.get_due_time_ms()) {
+            (Some(settled_us), _) => {
                 let due_us = self.load_started_us + row.get_scheduled_time_ms() * 1000;
-                Outcome::Settled { latency_us: credit.seen_us.saturating_sub(due_us) }
+                Outcome::Settled { latency_us: settled_us.saturating_sub(due_us) }
             }
             (None, None) if execution.is_some() => Outcome::Unclaimed,
             _ if progress.is_rejected => Outcome::Rejected,

@@ -11,7 +11,8 @@ use rayon::slice::ParallelSliceMut;
 use super::coverage::ReadCounts;
 use super::epochs::check_latest_height;
 use super::facts::{
-    BalanceRead, ChainFacts, Credit, Execution, Facts, Headers, Read, SeenHeader, TransferProgress,
+    BalanceRead, ChainFacts, Credit, Execution, Facts, Headers, HistoryPage, Read, SeenHeader,
+    TransferProgress,
 };
 use super::{Verdict, Violations, add_violation};
 use crate::history::{
@@ -76,6 +77,13 @@ impl Ingest {
             Event::Expiry { transfer, time_us } => {
                 self.get_progress(transfer)?;
                 self.facts.expiry_times_us.insert(transfer, time_us);
+            }
+            Event::ClientsObtainCredits => self.facts.clients_obtain_credits = true,
+            Event::CreditObtained { transfer, time_us } => {
+                self.get_progress(transfer)?.obtained_us = time_us.try_into().ok();
+            }
+            Event::ReadEnded { read_type, latency_us } => {
+                self.facts.read_latencies_us.entry(read_type).or_default().push(latency_us);
             }
             Event::Call(call) => self.apply_call(call)?,
             Event::Epoch { received_us, epoch, credits } => {
@@ -201,6 +209,11 @@ impl Ingest {
                     let read = BalanceRead { account, height, is_final: *is_final, balances };
                     self.facts.balance_reads.push(read);
                 }
+            }
+            (&Request::ListHistory(account), Reply::History { items, has_next_page }) => {
+                self.validate_account(account, chain)?;
+                let page = HistoryPage { account, items, has_next_page };
+                self.facts.history_reads.push(attach_answer(&call, page));
             }
             (request, reply) => bail!("reply {reply:?} is not of the type of request {request:?}"),
         }

@@ -5,6 +5,7 @@ mod claims;
 mod coverage;
 mod epochs;
 mod facts;
+mod histories;
 mod ingest;
 mod liveness;
 #[cfg(test)]
@@ -38,6 +39,7 @@ pub enum Check {
     StatusOrder,
     RetriableErrors,
     Balances,
+    WalletHistory,
     Conservation,
     Audit,
     Deadline,
@@ -103,6 +105,7 @@ impl Verdict {
         withdrawals::check_withdrawals(&facts, &mut violations);
         epochs::check_epochs(&facts, &mut violations);
         balances::check_balances(&facts, &mut violations);
+        histories::check_histories(&facts, &mut violations);
         coverage::check_direct_replies(&facts, &mut violations);
         let mut inconclusive = Violations::default();
         let delays =

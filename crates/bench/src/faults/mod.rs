@@ -9,6 +9,7 @@ mod disks;
 mod duplicates;
 mod expiry;
 mod filler;
+mod hosts;
 mod injection;
 mod log_damage;
 mod neighbours;
@@ -26,6 +27,8 @@ mod sick_nodes;
 mod signature_flood;
 mod slow_names;
 mod stalling_disk;
+mod stolen_cpu;
+mod support;
 mod window;
 
 use std::sync::Arc;
@@ -37,12 +40,15 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::history::{Event, FaultImpact, Recorder};
+use crate::hosts::LoopbackHosts;
 use crate::load::Load;
 use crate::trace::{Direction, Fault, FaultAction, FaultTarget, ReplicaRole, Trace};
 pub use commands::{FaultyNodeOptions, run_faulty_node};
 use injection::{FaultState, Injection};
 use nodes::{Condition, NodeControl};
 pub use power_loss::{ClusterDisk, UNSYNCED_WRITES_DROPPED};
+pub use stolen_cpu::{StealCpuOptions, steal_cpu};
+pub use support::{ClusterType, check_faults};
 
 /// What the faults of one run share.
 pub struct Harness {
@@ -95,6 +101,8 @@ impl Harness {
 #[derive(Clone)]
 pub struct FaultContext {
     pub cluster: Arc<LocalCluster>,
+    /// With `--hosts`, they run the honest nodes.
+    pub hosts: Option<Arc<LoopbackHosts>>,
     pub load: Arc<Load>,
     pub harness: Arc<Harness>,
     pub rogue_chains: rogue::RogueChains,
@@ -183,6 +191,9 @@ impl Injection<'_> {
                 self.flood_invalid_signatures(operations_per_second).await
             }
             SpinProcesses { process_count } => self.spin_processes(process_count).await,
+            SlowHost { resource, percent } => self.slow_host(resource, percent).await,
+            KillZone => self.disable_zone(LoopbackHosts::set_zone_killed).await,
+            PartitionZone => self.disable_zone(LoopbackHosts::set_zone_cut).await,
             MeasureWindow => self.measure_window().await,
             PrefillExitTree { exit_count } => {
                 anyhow::ensure!(
@@ -225,13 +236,16 @@ impl Injection<'_> {
 fn get_impact(fault: &Fault) -> FaultImpact {
     use FaultAction::*;
     match (fault.action, fault.target) {
+        (_, FaultTarget::Host(_) | FaultTarget::HostOf(_) | FaultTarget::Zone(_)) => {
+            FaultImpact::None
+        }
         (PowerLoss, _) => FaultImpact::Network,
         (KillAggregatorLeader, _) => FaultImpact::Failover,
         // The group recovers by itself within the deadline.
         (CrashBesideDeadReplica { .. } | StallDisk { .. } | IsolateLeader { .. }, target) => {
             match target {
                 FaultTarget::Chain(chain) => FaultImpact::Delay(chain),
-                FaultTarget::All | FaultTarget::Aggregator => FaultImpact::None,
+                _ => FaultImpact::None,
             }
         }
         // A pool survives the loss of one node, and extra requests may delay nobody.
@@ -272,6 +286,13 @@ fn is_endless(fault: &Fault) -> bool {
 }
 
 impl FaultContext {
+    /// Returns each running node and supervisor on this machine that the run has started.
+    pub fn list_process_ids(&self) -> Vec<(NodeId, u32)> {
+        let mut processes = self.cluster.list_process_ids();
+        processes.extend(self.hosts.iter().flat_map(|hosts| hosts.list_process_ids()));
+        processes
+    }
+
     fn iterate_injections(&self) -> impl Iterator<Item = Injection<'_>> {
         (0..self.harness.states.len()).map(|index| Injection::new(self, index))
     }

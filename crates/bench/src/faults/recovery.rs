@@ -132,5 +132,8 @@ impl FaultContext {
     /// Records each honest node that has exited although no fault killed it.
     pub fn record_exits(&self) {
         self.harness.nodes.record_exits(&self.cluster);
+        for description in self.hosts.iter().flat_map(|hosts| hosts.list_failures()) {
+            self.load.get_recorder().record_event(&Event::NodeExited { description });
+        }
     }
 }

@@ -23,6 +23,7 @@ pub(super) fn is_targeted(target: FaultTarget, node: NodeId) -> bool {
         FaultTarget::Chain(chain) => node.get_chain() == Some(chain),
         FaultTarget::All => node.get_chain().is_some(),
         FaultTarget::Aggregator => node.get_group() == Some(GroupId::Aggregator),
+        FaultTarget::Host(_) | FaultTarget::HostOf(_) | FaultTarget::Zone(_) => false,
     }
 }
 
@@ -31,6 +32,7 @@ pub(super) fn list_groups(target: FaultTarget, chain_count: u32) -> Vec<GroupId>
         FaultTarget::Chain(chain) => vec![GroupId::Chain(chain)],
         FaultTarget::All => (0..chain_count).map(|id| GroupId::Chain(ChainId(id))).collect(),
         FaultTarget::Aggregator => vec![GroupId::Aggregator],
+        FaultTarget::Host(_) | FaultTarget::HostOf(_) | FaultTarget::Zone(_) => Vec::new(),
     }
 }
 
@@ -100,8 +102,9 @@ impl Injection<'_> {
     /// member is running.
     pub(super) fn select_busiest(&self, is_member: fn(&NodeId) -> bool) -> (NodeId, bool) {
         let members = self.cluster.get_deployment().list_nodes().into_iter().filter(is_member);
+        let process_ids = std::collections::BTreeMap::from_iter(self.context.list_process_ids());
         let members = Vec::from_iter(members.map(|node| {
-            let cpu_ticks = self.cluster.get_process_id(node).and_then(read_cpu_ticks);
+            let cpu_ticks = process_ids.get(&node).copied().and_then(read_cpu_ticks);
             (self.harness.nodes.is_running(node), cpu_ticks, node)
         }));
         let (_, _, busiest) = *members.iter().max().expect("a pool has members");

@@ -40,7 +40,7 @@ fn read_received_bytes() -> anyhow::Result<HashMap<Connection, u64>> {
 impl Injection<'_> {
     fn take_snapshot(&self) -> anyhow::Result<Snapshot> {
         let time_us = self.get_time_us();
-        let processes = self.cluster.list_process_ids().into_iter();
+        let processes = self.context.list_process_ids().into_iter();
         let processes =
             processes.filter_map(|(node, id)| Some((id, (node, ProcessCounters::read(id)?))));
         Ok(Snapshot {

@@ -72,6 +72,42 @@ pub enum Event {
     NothingChecked {
         description: String,
     },
+    /// Each row has a small client of its own, and settles only with [`Event::CreditObtained`].
+    ClientsObtainCredits,
+    /// The client that sent the transfer has verified its credit.
+    CreditObtained {
+        transfer: TransferIndex,
+        time_us: u64,
+    },
+    /// A read of `--reads-per-transfer` has failed, or was answered this long after it was due.
+    ReadEnded {
+        read_type: ReadType,
+        latency_us: Option<u32>,
+    },
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    clap::ValueEnum,
+    strum::IntoStaticStr,
+    serde::Serialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+#[strum(serialize_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+pub enum ReadType {
+    Balance,
+    Status,
+    History,
+    /// The status of a transfer that is older than 30 s.
+    OldStatus,
 }
 
 #[derive(
@@ -148,6 +184,8 @@ pub enum Request {
     SubscribeCredits,
     /// The reply holds only the header of the call's chain.
     GetNetworkStatus,
+    /// The first page, newest first.
+    ListHistory(AccountIndex),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -167,6 +205,21 @@ pub enum Reply {
         height: Height,
         balances: Vec<Vec<(TokenId, Amount)>>,
     },
+    History {
+        items: Vec<HistoryItem>,
+        has_next_page: bool,
+    },
+}
+
+/// An entry of a wallet's history. They sort by height first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct HistoryItem {
+    pub height: Height,
+    pub is_sent: bool,
+    pub source: ChainId,
+    pub position: Position,
+    /// `None` if any field differs from that of the transfer that its transfer id names.
+    pub transfer: Option<TransferIndex>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -166,12 +166,12 @@ impl RecordingClient {
         Receipt { header: (&certificate.header).into(), exit: self.table.match_exit(exit) }
     }
 
-    fn build_withdrawal_reply(&self, receipt: &OperationReceipt) -> Reply {
+    pub(super) fn build_withdrawal_reply(&self, receipt: &OperationReceipt) -> Reply {
         let exit = receipt.get_exits().first().expect("the SDK matches a receipt with its request");
         Reply::Withdrawn(self.build_receipt(&receipt.certificate, exit))
     }
 
-    fn build_credit_receipt(&self, receipt: &ClaimReceipt) -> Receipt {
+    pub(super) fn build_credit_receipt(&self, receipt: &ClaimReceipt) -> Receipt {
         self.build_receipt(&receipt.certificate, &receipt.exit)
     }
 
@@ -209,6 +209,12 @@ impl RecordingClient {
         self.gateways.open_connection(&self.gateway_clients[0], index)
     }
 
+    /// Returns the nearby ones first.
+    pub(super) fn list_gateway_urls(&self) -> Vec<String> {
+        [&self.gateways.nearby[..], &self.gateways.distant].concat()
+    }
+
+    /// Counts only the nearby ones.
     pub(super) fn get_gateway_count(&self) -> usize {
         self.gateways.nearby.len()
     }
@@ -261,36 +267,35 @@ impl RecordingClient {
         .await
     }
 
-    pub async fn get_status(&self, index: TransferIndex) -> Result<TransferStatus, ApiError> {
+    pub(super) fn build_query(&self, index: TransferIndex) -> TransferQuery {
         let transfer = self.table.get_transfer(index);
-        let query = TransferQuery {
+        TransferQuery {
             source: transfer.source,
             sender: self.table.get_wallets().get_address(transfer.sender),
             transfer_id: build_transfer_id(index),
             valid_until_ms: Some(self.table.get_valid_until_ms(index)),
-        };
-        let send = |client: Client| async move { client.get_transfer_status(query).await };
-        let build_reply = |status: &TransferStatus| {
-            let (mut exit, mut credit) = (None, None);
-            if let TransferStatus::Certified { receipt, outputs } = status {
-                exit = receipt
-                    .get_exits()
-                    .first()
-                    .map(|exit| self.build_receipt(&receipt.certificate, exit));
-                if let Some(OutputStatus::Settled(receipt)) = outputs.first() {
-                    credit = Some(self.build_credit_receipt(receipt));
-                }
+        }
+    }
+
+    pub(super) fn build_status_reply(&self, status: &TransferStatus) -> Reply {
+        let (mut exit, mut credit) = (None, None);
+        if let TransferStatus::Certified { receipt, outputs } = status {
+            exit = receipt
+                .get_exits()
+                .first()
+                .map(|exit| self.build_receipt(&receipt.certificate, exit));
+            if let Some(OutputStatus::Settled(receipt)) = outputs.first() {
+                credit = Some(self.build_credit_receipt(receipt));
             }
-            Reply::Status { stage: status.get_stage(), exit, credit }
-        };
-        self.record_call(
-            Route::Gateways,
-            transfer.source,
-            Request::GetStatus(index),
-            send,
-            build_reply,
-        )
-        .await
+        }
+        Reply::Status { stage: status.get_stage(), exit, credit }
+    }
+
+    pub async fn get_status(&self, index: TransferIndex) -> Result<TransferStatus, ApiError> {
+        let (query, request) = (self.build_query(index), Request::GetStatus(index));
+        let send = |client: Client| async move { client.get_transfer_status(query).await };
+        let build_reply = |status: &_| self.build_status_reply(status);
+        self.record_call(Route::Gateways, query.source, request, send, build_reply).await
     }
 
     pub async fn get_latest_certificate(

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::pending_call::PendingCall;
 use super::retries::{Attempt, Retries};
-use super::{Load, RecordingClient};
+use super::{ClientMode, ClientOptions, Load, RecordingClient};
 use crate::history::{CallBuffer, HeaderId, Receipt, Reply, Request, Route};
 use crate::trace::TransferIndex;
 
@@ -23,7 +23,10 @@ const LANE_ROWS_PER_SECOND: usize = 10_000;
 
 /// Spreads the shard's rows evenly over lanes. A chain's rows stay in one lane, where they batch,
 /// unless they would fill more than half of it.
-pub(super) fn assign_rows(client: &RecordingClient) -> Vec<Vec<TransferIndex>> {
+pub(super) fn assign_rows(
+    client: &RecordingClient,
+    options: &ClientOptions,
+) -> Vec<Vec<TransferIndex>> {
     let (trace, shard) = (client.get_table().get_trace(), client.get_table().get_shard());
     let rows = (0..).zip(&trace.transfers).filter(|(_, row)| shard.has_row(row));
     let mut row_counts = vec![0; trace.chain_count as usize];
@@ -32,7 +35,11 @@ pub(super) fn assign_rows(client: &RecordingClient) -> Vec<Vec<TransferIndex>> {
     let duration_s = trace.transfers.last().map_or(0, |row| row.time_ms as usize / 1000) + 1;
     let lane_count =
         (row_count / duration_s / LANE_ROWS_PER_SECOND).clamp(MIN_LANE_COUNT, MAX_LANE_COUNT);
-    let mut lanes = vec![Vec::new(); lane_count.next_multiple_of(client.get_gateway_count())];
+    let lane_count = match (options.client_mode, options.client_count) {
+        (ClientMode::Stream, Some(count)) => shard.select_indexes(count).len(),
+        _ => lane_count.next_multiple_of(client.get_gateway_count()),
+    };
+    let mut lanes = vec![Vec::new(); lane_count];
     let lane_by_chain = assign_chains(&row_counts, lanes.len());
     for (index, row) in rows {
         let lane_index =

@@ -12,6 +12,7 @@ use crate::trace::{Trace, Transfer};
 #[derive(Clone, Debug)]
 pub struct Shard {
     index: u32,
+    shard_count: u32,
     /// By chain: the index of its shard.
     owners: Vec<u32>,
 }
@@ -19,7 +20,7 @@ pub struct Shard {
 impl Shard {
     /// Returns the shard that holds the whole trace.
     pub fn from_trace(trace: &Trace) -> Self {
-        Self { index: 0, owners: vec![0; trace.chain_count as usize] }
+        Self { index: 0, shard_count: 1, owners: vec![0; trace.chain_count as usize] }
     }
 
     /// Returns shard `index` of `shard_count`, which have about equal numbers of rows.
@@ -40,12 +41,18 @@ impl Shard {
             owners[chain] = lightest.expect("shard_count is at least 1");
             sums[owners[chain] as usize] += weights[chain];
         }
-        Self { index, owners }
+        Self { index, shard_count, owners }
     }
 
     /// The first shard's history defines the rows, and only that shard performs faults.
     pub fn is_first(&self) -> bool {
         self.index == 0
+    }
+
+    /// Returns this shard's part of `0..count`. Each shard gets at least one, unless `count` is 0.
+    pub(super) fn select_indexes(&self, count: u32) -> Vec<u32> {
+        let end = if count == 0 { 0 } else { count.max(self.shard_count) };
+        (self.index..end).step_by(self.shard_count as usize).collect()
     }
 
     pub fn has_chain(&self, chain: ChainId) -> bool {

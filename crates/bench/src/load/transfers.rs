@@ -141,6 +141,10 @@ impl TransferTable {
         &self.trace
     }
 
+    pub fn get_network_id(&self) -> NetworkId {
+        self.network
+    }
+
     pub fn get_shard(&self) -> &Shard {
         &self.shard
     }
@@ -334,6 +338,7 @@ mod tests {
             seed: 1,
             duration_s: Some(1),
             rate: Some(50.0),
+            ..Default::default()
         };
         let trace = Arc::new(generate_trace(&options).unwrap());
         let genesis = Genesis {

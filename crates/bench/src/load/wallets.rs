@@ -6,7 +6,7 @@ use buttonwood_protocol::{Address, ChainId, PublicKey, SecretKey};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use super::Shard;
+use super::{ClientOptions, Shard};
 use crate::trace::{AccountIndex, Trace};
 
 /// Anyone can derive these keys: they are for benchmarks only.
@@ -25,6 +25,14 @@ pub struct Wallets {
 }
 
 impl Wallets {
+    /// A wallet's history names the wallets of any shard, so reads need all addresses.
+    pub fn derive_for_clients(trace: &Trace, shard: &Shard, clients: &ClientOptions) -> Self {
+        match clients.reads_per_transfer > 0.0 {
+            true => Self::derive(trace, &Shard::from_trace(trace)),
+            false => Self::derive(trace, shard),
+        }
+    }
+
     /// An account that `shard` does not need gets a public key of zeros.
     pub fn derive(trace: &Trace, shard: &Shard) -> Self {
         let accounts = trace.accounts.par_iter().zip(shard.mark_accounts(trace));

@@ -23,6 +23,11 @@ impl Latency {
         }
     }
 
+    /// `None` is infinite.
+    pub fn from_microseconds(microseconds: Option<u32>) -> Self {
+        microseconds.map_or(Self::INFINITE, |microseconds| Self(microseconds.into()))
+    }
+
     pub fn from_milliseconds(milliseconds: u64) -> Self {
         Self(milliseconds * 1000)
     }

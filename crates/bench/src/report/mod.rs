@@ -6,6 +6,7 @@ mod hosts;
 mod html;
 mod latency;
 mod quarters;
+mod reads;
 mod tables;
 mod timeline;
 mod windows;
@@ -23,6 +24,7 @@ use crate::usage::{HostUsage, LOAD_GENERATOR_ROLE, ResourceUsage};
 use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
 use quarters::{Quarter, compute_quarters};
+use reads::Reads;
 use timeline::{Interval, compute_intervals};
 use windows::Windows;
 
@@ -30,9 +32,10 @@ use windows::Windows;
 #[derive(Debug, Serialize)]
 pub struct RunMeasurements {
     pub changed_settings: Vec<String>,
+    pub clients: crate::load::ClientOptions,
     /// From the first process's start until every chain has a certified epoch.
     pub cluster_start_seconds: f64,
-    /// The Raft terms that began in the aggregator and the honest chains. `None` in a local run.
+    /// The Raft terms that began in the aggregator and the honest chains. `None` if a group did not answer.
     pub election_count: Option<u64>,
     /// The growth of their stores, archives and objects. `None` if a replica did not answer.
     pub disk_bytes_stored: Option<u64>,
@@ -75,6 +78,7 @@ pub struct Report {
     #[serde(flatten)]
     measurements: RunMeasurements,
     quarters: Vec<Quarter>,
+    reads: Reads,
     latency: LatencySummary,
 }
 
@@ -192,6 +196,7 @@ impl Report {
             direct_reply_count: facts.direct_reply_count,
             quarters: compute_quarters(facts, &measurements.resources.resource_samples),
             measurements,
+            reads: Reads::compute(facts),
             latency: LatencySummary::compute(facts),
         }
     }
@@ -235,6 +240,7 @@ impl fmt::Display for Report {
                  p99 {chain_p99_ms} ms"
             )?;
         }
+        write!(formatter, "{}", self.reads)?;
         let resources = &self.measurements.resources;
         let cores = format_pairs(&resources.cpu_seconds, |seconds| {
             format!("{:.2}", seconds / timed_seconds)

@@ -82,6 +82,15 @@ const SCENARIOS: &[Scenario] = &[
     hosts::LARGE_NETWORK,
     hosts::ZIPF_RATE,
     hosts::ZIPF_NETWORK,
+    hosts::HOSTS_BASELINE,
+    hosts::SLOW_HOST,
+    hosts::SLOW_HOST_QUOTA,
+    hosts::SLOW_HOST_DISK,
+    hosts::SLOW_AGGREGATOR_HOST,
+    hosts::SLOW_GATEWAY_HOST,
+    hosts::SLOW_RELAYER_HOST,
+    hosts::ZONE_KILL,
+    hosts::ZONE_PARTITION,
     faults::SEQUENCER_FAILOVER,
     faults::DISK_LOSS,
     faults::PROCESS_FAILURES,
@@ -96,7 +105,7 @@ const SCENARIOS: &[Scenario] = &[
     random_faults::SPAM_AND_RANDOM_FAULTS,
 ];
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct GenerateOptions {
     /// The scenario's name.
     #[arg(long, value_parser = list_scenario_names())]
@@ -113,6 +122,15 @@ pub struct GenerateOptions {
     /// Replaces the scaled average rate, in transfers a second.
     #[arg(long)]
     pub rate: Option<f64>,
+    /// Replaces the scaled number of chains.
+    #[arg(long)]
+    pub chain_count: Option<u32>,
+    /// Replaces the scaled number of funded wallets.
+    #[arg(long)]
+    pub wallet_count: Option<u32>,
+    /// Replaces the number of tokens.
+    #[arg(long)]
+    pub token_count: Option<u32>,
 }
 
 fn list_scenario_names() -> clap::builder::PossibleValuesParser {
@@ -123,13 +141,16 @@ fn list_scenario_names() -> clap::builder::PossibleValuesParser {
 }
 
 pub fn generate_trace(options: &GenerateOptions) -> anyhow::Result<Trace> {
-    let GenerateOptions { scenario: name, scale, seed, duration_s, rate } = options;
+    let GenerateOptions { scenario: name, scale, seed, duration_s, rate, .. } = options;
     let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name);
     let scenario = scenario.with_context(|| format!("scenario {name:?} does not exist"))?;
     ensure!(scale.is_finite() && *scale > 0.0, "scale {scale} is invalid: expected more than 0");
     let mut workload = scenario.workload.apply_scale(*scale);
     workload.duration_s = duration_s.unwrap_or(workload.duration_s);
     workload.transfers_per_second = rate.unwrap_or(workload.transfers_per_second);
+    workload.chain_count = options.chain_count.unwrap_or(workload.chain_count);
+    workload.wallet_count = options.wallet_count.unwrap_or(workload.wallet_count);
+    workload.token_count = options.token_count.unwrap_or(workload.token_count);
     let mut trace = workload.generate_trace(*seed)?;
     if let Some(extend_trace) = scenario.extend_trace {
         extend_trace(&mut trace, &workload, *seed);
@@ -146,7 +167,7 @@ mod tests {
 
     fn build_options(seed: u64) -> GenerateOptions {
         let scenario = "peak".into();
-        GenerateOptions { scenario, scale: 0.1, seed, duration_s: Some(20), rate: None }
+        GenerateOptions { scenario, scale: 0.1, seed, duration_s: Some(20), ..Default::default() }
     }
 
     #[test]
@@ -183,6 +204,19 @@ mod tests {
     }
 
     #[test]
+    fn counts_replace_the_scaled_ones() {
+        let (chain_count, wallet_count, token_count) = (Some(7), Some(500), Some(3));
+        let options =
+            GenerateOptions { chain_count, wallet_count, token_count, ..build_options(1) };
+        let trace = generate_trace(&options).unwrap();
+        // Each chain also has a reserved wallet, with the filler token.
+        assert_eq!(
+            (trace.chain_count, trace.accounts.len(), trace.list_tokens().len()),
+            (7, 507, 4)
+        );
+    }
+
+    #[test]
     fn the_seed_determines_the_trace() {
         let [first, same, other] =
             [3, 3, 4].map(|seed| generate_trace(&build_options(seed)).unwrap());
@@ -207,6 +241,9 @@ mod tests {
             (GenerateOptions { scale: 1e6, ..build_options(0) }, "chain_count 300000000"),
             (GenerateOptions { rate: Some(-1.0), ..build_options(0) }, "rate -1"),
             (GenerateOptions { duration_s: Some(0), ..build_options(0) }, "duration_s 0"),
+            (GenerateOptions { chain_count: Some(1), ..build_options(0) }, "chain_count 1"),
+            (GenerateOptions { token_count: Some(0), ..build_options(0) }, "token_count 0"),
+            (GenerateOptions { wallet_count: Some(!0), ..build_options(0) }, "wallet_count 42"),
         ] {
             let message = generate_trace(&options).err().unwrap().to_string();
             assert!(message.contains(expected), "{message}");

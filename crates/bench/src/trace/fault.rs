@@ -10,6 +10,7 @@ use strum::{EnumString, IntoStaticStr, VariantNames};
 use super::NEVER_MS;
 use super::files::{FAULT_COLUMNS, parse_chain};
 use super::table::Field;
+use crate::hosts::ZONE_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Fault {
@@ -24,6 +25,10 @@ pub enum FaultTarget {
     Chain(ChainId),
     All,
     Aggregator,
+    /// These three are the targets of the actions that need `--hosts`.
+    Host(u8),
+    HostOf(HostedRole),
+    Zone(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, IntoStaticStr, VariantNames)]
@@ -65,6 +70,9 @@ pub enum FaultAction {
     SpinProcesses { process_count: u32 },
     SlowNameResolution,
     BlockLog,
+    SlowHost { resource: HostResource, percent: u8 },
+    KillZone,
+    PartitionZone,
 }
 
 const DEFAULT_UNCLAIMED_PERCENT: u8 = 50;
@@ -84,6 +92,8 @@ define_choices! {
     PipelineStep { BeforeCommit, AfterCommit, AfterAttestation, AfterCertification }
     LogDamage { TornTail, CorruptRecord }
     ClaimType { InvalidProof, ValidSpamExit }
+    HostResource { Cpu, Quota, Disk }
+    HostedRole { Aggregator, Sequencer, Checker, Relayer, Gateway }
     LostPeers { Aggregator, Checkers, Relayers, OutsideGroup }
     AbuseMode {
         IdleConnections, UnreadStreams, LargeReads, LargeClaims, FinishedOperations, ResumedPayout
@@ -151,6 +161,12 @@ impl<'a> Arguments<'a> {
         };
         let percent = Some(field.parse()?).filter(|percent| *percent < 100);
         percent.ok_or_else(|| field.build_error("expected 0 to 99"))
+    }
+
+    fn take_kept_percent(&mut self) -> Result<u8, String> {
+        let field = self.take("percent")?;
+        let percent = Some(field.parse()?).filter(|percent| (1..=100).contains(percent));
+        percent.ok_or_else(|| field.build_error("expected 1 to 100"))
     }
 
     fn take_percent(&mut self) -> Result<f64, String> {
@@ -234,6 +250,12 @@ impl FaultAction {
                 Self::SpinProcesses { process_count: arguments.take("process_count")?.parse()? }
             }
             "slow_name_resolution" => Self::SlowNameResolution,
+            "slow_host" => Self::SlowHost {
+                resource: arguments.take_choice("resource")?,
+                percent: arguments.take_kept_percent()?,
+            },
+            "kill_zone" => Self::KillZone,
+            "partition_zone" => Self::PartitionZone,
             "block_log" => Self::BlockLog,
             "measure_window" => Self::MeasureWindow,
             "kill_follower" => Self::KillFollower,
@@ -283,6 +305,9 @@ impl FaultAction {
                 format!("operations_per_second={operations_per_second}")
             }
             Self::SpinProcesses { process_count } => format!("process_count={process_count}"),
+            Self::SlowHost { resource, percent } => {
+                format!("resource={resource};percent={percent}")
+            }
             Self::SkewClocks { offset_ms } => format!("offset_ms={offset_ms}"),
             Self::PartitionChain { mode, direction: Direction::Both } => format!("mode={mode}"),
             Self::PartitionChain { mode, direction } => {
@@ -317,6 +342,8 @@ impl FaultAction {
             | Self::MeasureWindow
             | Self::SlowNameResolution
             | Self::BlockLog
+            | Self::KillZone
+            | Self::PartitionZone
             | Self::KillChain
             | Self::PauseChain
             | Self::KillAggregatorLeader
@@ -359,6 +386,17 @@ impl Fault {
         let [time_ms, action, target_field, duration_ms, argument] = fields;
         let action = FaultAction::parse(action, argument, chain_count)?;
         let target = match target_field.text {
+            text if matches!(action, FaultAction::SlowHost { .. }) => {
+                let role = text.parse().ok().map(FaultTarget::HostOf);
+                role.or(text.parse().ok().map(FaultTarget::Host)).ok_or_else(|| {
+                    build_choice_error::<HostedRole>(target_field) + ", or a host's index"
+                })?
+            }
+            _ if matches!(action, FaultAction::KillZone | FaultAction::PartitionZone) => {
+                let zone = Some(target_field.parse()?).filter(|zone| *zone < ZONE_COUNT);
+                let cause = format!("expected a zone below {ZONE_COUNT}");
+                FaultTarget::Zone(zone.ok_or_else(|| target_field.build_error(cause))?)
+            }
             "all" => FaultTarget::All,
             "aggregator" => FaultTarget::Aggregator,
             _ => FaultTarget::Chain(
@@ -386,6 +424,8 @@ impl Display for FaultTarget {
             Self::Chain(chain) => chain.fmt(formatter),
             Self::All => formatter.write_str("all"),
             Self::Aggregator => formatter.write_str("aggregator"),
+            Self::Host(index) | Self::Zone(index) => index.fmt(formatter),
+            Self::HostOf(role) => role.fmt(formatter),
         }
     }
 }

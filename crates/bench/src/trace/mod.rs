@@ -13,8 +13,8 @@ use buttonwood_protocol::{ChainId, ClaimMode, TokenId};
 use foldhash::HashMap;
 
 pub use fault::{
-    AbuseMode, ClaimType, Direction, Fault, FaultAction, FaultTarget, LogDamage, LostPeers,
-    LyingMode, PartitionMode, PipelineStep, ReplicaRole,
+    AbuseMode, ClaimType, Direction, Fault, FaultAction, FaultTarget, HostResource, HostedRole,
+    LogDamage, LostPeers, LyingMode, PartitionMode, PipelineStep, ReplicaRole,
 };
 pub use table::TraceError;
 

@@ -51,6 +51,9 @@ const FAULT_ROWS: &str = "\
 20,spin_processes,all,5,process_count=16
 20,slow_name_resolution,1,5,
 20,block_log,aggregator,0,
+20,slow_host,relayer,5,resource=disk;percent=25
+20,kill_zone,2,5,
+20,partition_zone,0,5,
 ";
 
 /// Reads the clean trace after replacing some of its files.

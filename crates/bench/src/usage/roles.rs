@@ -96,7 +96,8 @@ fn get_role(node: NodeId, honest_chains: &[ChainId]) -> &'static str {
         NodeId::Checker(_) => "checker",
         NodeId::Relayer(_) => "relayer",
         NodeId::Gateway(_) => "gateway",
-        NodeId::Operator | NodeId::Supervisor(_) => "operator",
+        NodeId::Supervisor(_) => "supervisor",
+        NodeId::Operator => "operator",
     }
 }
 

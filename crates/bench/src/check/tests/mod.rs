@@ -239,6 +239,7 @@ mod finality;
 mod liveness;
 mod machines;
 mod safety;
+mod small_clients;
 
 #[test]
 fn a_correct_history_passes_and_gives_each_rows_outcome() {

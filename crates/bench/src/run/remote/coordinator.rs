@@ -1,6 +1,7 @@
 //! [`Coordinator`]: keeps a run's load machines in step, and collects what they and the hosts'
 //! monitors have measured. A run on one machine has a coordinator without peers.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,16 +123,17 @@ impl Coordinator {
         Self { session: session.into(), machines: Vec::new(), arrivals: None, listener: None }
     }
 
-    /// Admits load machines, monitors and fault marks in the background.
+    /// Admits load machines, monitors and fault marks in the background. Returns the address.
     pub async fn listen(
         &mut self,
         address: &str,
         trace: &Trace,
         plan: RunPlan,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<SocketAddr> {
         let trace_checksum = block_in_place(|| compute_trace_checksum(trace));
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+        let local_address = listener.local_addr()?;
         let (admitted, arrivals) = mpsc::channel(plan.shard_count as usize);
         let (session, machines) = (self.session.clone(), (1, admitted).into());
         let admission = Arc::new(Admission { session, plan, trace_checksum, machines });
@@ -150,7 +152,7 @@ impl Coordinator {
         };
         self.arrivals = Some(arrivals);
         self.listener = Some(AbortOnDropHandle::new(tokio::spawn(accept_connections)));
-        Ok(())
+        Ok(local_address)
     }
 
     pub async fn wait_until_joined(&mut self) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use buttonwood_client::Client;
 use buttonwood_deployment::{Deployment, list_replicas};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
@@ -13,32 +13,12 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use crate::trace::{FaultAction, LyingMode, Trace};
+use crate::trace::Trace;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_GROUPS: usize = 128;
 
-/// Refuses a fault that acts on another host's process, or that defines transfers of its own.
-pub(super) fn check_faults(trace: &Trace) -> anyhow::Result<()> {
-    use FaultAction::*;
-    for fault in &trace.faults {
-        match fault.action {
-            StartSpam { .. }
-            | FloodClaims { .. }
-            | FloodInvalidSignatures { .. }
-            | PrefillExitTree { .. } => {}
-            StartLying { mode } if mode != LyingMode::DoubleClaim => {}
-            _ => bail!(
-                "fault {fault} needs a local cluster; on other hosts, perform faults yourself and \
-                 record them with mark-fault"
-            ),
-        }
-    }
-    Ok(())
-}
-
 pub(in crate::run) fn open_deployment(root: &Path, trace: &Trace) -> anyhow::Result<Deployment> {
-    check_faults(trace)?;
     let deployment = Deployment::open(root)?;
     let (found, expected) = (deployment.get_chain_count(), trace.chain_count);
     ensure!(

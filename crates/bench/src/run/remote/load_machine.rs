@@ -12,7 +12,9 @@ use tokio::task::{block_in_place, spawn_blocking};
 use super::clock::ClockReading;
 use super::connection::{Connection, Greeting, JOIN_TIMEOUT};
 use crate::history::{Cadence, Event, Recorder};
-use crate::load::{Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state};
+use crate::load::{
+    ClientOptions, Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state,
+};
 use crate::run::{LoadOptions, Progress, get_finish_timeout, listen_for_signals};
 use crate::trace::Trace;
 use crate::usage::HostMonitor;
@@ -36,6 +38,7 @@ pub(in crate::run) struct RunPlan {
     pub gateway_urls: Vec<String>,
     pub replica_urls: Vec<(NodeId, String)>,
     pub cadence: Cadence,
+    pub clients: ClientOptions,
     pub honest_chains: Vec<ChainId>,
 }
 
@@ -50,6 +53,7 @@ pub(super) fn compute_trace_checksum(trace: &Trace) -> u32 {
 
 pub fn join_run(options: JoinOptions) -> anyhow::Result<()> {
     let progress = Progress(Instant::now());
+    buttonwood_deployment::raise_open_file_limit();
     let trace = Arc::new(Trace::read(&options.trace)?);
     let history = tempfile::NamedTempFile::new().context("cannot create a temporary file")?;
     let runtime = options.load.build_runtime()?;
@@ -81,7 +85,15 @@ async fn replay_shard(
     let mut coordinator =
         Connection::connect(&options.coordinator, &greeting, JOIN_TIMEOUT).await?;
     let (index, plan): (u32, RunPlan) = coordinator.receive_answer().await?;
-    let RunPlan { shard_count, genesis, gateway_urls, replica_urls, cadence, honest_chains } = plan;
+    let RunPlan {
+        shard_count,
+        genesis,
+        gateway_urls,
+        replica_urls,
+        cadence,
+        clients,
+        honest_chains,
+    } = plan;
     let first_reading = ClockReading::measure(&mut coordinator).await?;
     let origin = first_reading.estimate_origin()?;
     let recorder = Arc::new(Recorder::create(history_path, origin)?);
@@ -90,17 +102,17 @@ async fn replay_shard(
     let (network, shared_recorder) = (genesis.compute_network_id(), recorder.clone());
     let table = spawn_blocking(move || {
         let shard = Shard::split_trace(&trace, index, shard_count);
-        let wallets = Wallets::derive(&trace, &shard);
-        TransferTable::new(trace, shard, wallets, &genesis, shared_recorder)
+        let wallets = Wallets::derive_for_clients(&trace, &shard, &clients);
+        (TransferTable::new(trace, shard, wallets, &genesis, shared_recorder), clients)
     });
-    let table = table.await?;
+    let (table, clients) = table.await?;
     // The cluster is ready after this barrier, every credit stream after the next, and the third
     // gives the start time.
     wait_for_shards(&mut coordinator).await?;
     let client =
         RecordingClient::connect(&gateway_urls, replica_urls, network, table, recorder.clone())
             .await?;
-    let load = Load::prepare(client).await?;
+    let load = Load::prepare(client, clients).await?;
     wait_for_shards(&mut coordinator).await?;
     let monitor = HostMonitor::start(Vec::new, Vec::new());
     load.start_clock(wait_for_shards(&mut coordinator).await?);

@@ -22,4 +22,5 @@ pub use external_faults::{MarkFaultOptions, mark_fault};
 pub(super) use load_machine::RunPlan;
 pub use load_machine::{JoinOptions, join_run};
 pub use monitor::{MonitorOptions, monitor_host};
+pub(super) use prepare::compute_weights;
 pub use prepare::{PrepareOptions, prepare_deployment};

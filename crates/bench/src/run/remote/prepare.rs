@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use buttonwood_deployment::{Deployment, NodeAddresses, Topology};
 
-use super::deployment::{check_faults, list_local_nodes};
+use super::deployment::list_local_nodes;
+use crate::faults::{ClusterType, check_faults};
 use crate::history::Cadence;
 use crate::load::{Shard, Wallets};
 use crate::run::network;
@@ -37,7 +38,7 @@ pub struct PrepareOptions {
 
 /// Returns each chain's weight for the placement on hosts. An operator knows only the past, so only
 /// the first tenth of the rows counts, and only as far as it is in the first tenth of the time.
-fn compute_weights(trace: &Trace) -> impl Iterator<Item = u32> {
+pub(in crate::run) fn compute_weights(trace: &Trace) -> impl Iterator<Item = u32> {
     let end_ms = trace.transfers.last().map_or(0, |row| row.time_ms);
     let rows = &trace.transfers[..trace.transfers.len() / 10];
     let rows = &rows[..rows.partition_point(|row| row.time_ms <= end_ms / 10)];
@@ -52,7 +53,7 @@ fn compute_weights(trace: &Trace) -> impl Iterator<Item = u32> {
 pub fn prepare_deployment(options: &PrepareOptions) -> anyhow::Result<Deployment> {
     let mut topology = Topology::read(&options.topology)?;
     let trace = Trace::read(&options.trace)?;
-    check_faults(&trace)?;
+    check_faults(&trace, ClusterType::Remote, true)?;
     let (found, expected) = (topology.spec.chains.len(), trace.chain_count as usize);
     ensure!(found == expected, "the topology's chain_count is {found}; the trace's is {expected}");
 
@@ -99,6 +100,7 @@ mod tests {
             seed: 1,
             duration_s: Some(10),
             rate: Some(10_000.0),
+            ..Default::default()
         };
         let weights = Vec::from_iter(compute_weights(&generate_trace(&options).unwrap()));
         assert!(weights[0] >= 4 && weights[29] <= 2, "{weights:?}");
