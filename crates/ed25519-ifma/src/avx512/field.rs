@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::vector::{LANE_COUNT, LaneMask, Vector, broadcast, from_lanes};
+use super::vector::{LANE_COUNT, LaneMask, Vector, broadcast, from_lanes, to_lanes};
 
 pub const LIMB_COUNT: usize = 5;
 const LIMB_BITS: u32 = 51;
@@ -178,6 +178,12 @@ impl FieldElements {
         Self(for_each_limb!(index => _mm512_permutexvar_epi64(sources, self.0[index])))
     }
 
+    /// Every lane gets the element of `lane`.
+    #[inline]
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        Self(for_each_limb!(index => broadcast(to_lanes(self.0[index])[lane])))
+    }
+
     /// Returns the 51-bit limbs of the values below `p`.
     #[target_feature(enable = "avx512dq,avx512ifma")]
     fn to_canonical_limbs(self) -> [Vector; LIMB_COUNT] {
@@ -207,13 +213,50 @@ impl FieldElements {
         _mm512_test_epi64_mask(self.to_canonical_limbs()[0], broadcast(1))
     }
 
-    /// Returns `self^(2^squaring_count) * factor`.
+    /// Returns a square root of each `u / v`, and the lanes that have one, as in RFC 8032, section 5.1.3.
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn square_and_multiply(mut self, squaring_count: u32, factor: &Self) -> Self {
-        for _ in 0..squaring_count {
-            self = self.square();
+    pub fn compute_ratio_roots<const COUNT: usize>(
+        ratios: &[(Self, Self); COUNT],
+    ) -> [(Self, LaneMask); COUNT] {
+        let (mut uv3, mut uv7) = ([Self::ZERO; COUNT], [Self::ZERO; COUNT]);
+        for (index, (u, v)) in ratios.iter().enumerate() {
+            let v2 = v.square();
+            uv3[index] = u.multiply(v).multiply(&v2);
+            uv7[index] = uv3[index].multiply(&v2.square());
         }
-        self.multiply(factor)
+        let candidates = Interleaved(uv7).raise_to_root_exponent();
+        let candidates = candidates.square_and_multiply(0, &Interleaved(uv3)).0;
+        std::array::from_fn(|index| {
+            let ((u, v), candidate) = (&ratios[index], &candidates[index]);
+            let check = v.multiply(&candidate.square());
+            let (equal_lanes, opposite_lanes) =
+                (check.subtract(u).find_zero_lanes(), check.add(u).find_zero_lanes());
+            let root =
+                candidate.replace_lanes(opposite_lanes, &candidate.multiply(&Self::SQRT_MINUS_ONE));
+            (root, equal_lanes | opposite_lanes)
+        })
+    }
+}
+
+/// Independent elements. Each squaring waits for the previous one, so one vector alone leaves the
+/// multiplier idle.
+struct Interleaved<const COUNT: usize>([FieldElements; COUNT]);
+
+impl<const COUNT: usize> Interleaved<COUNT> {
+    /// Returns `self^(2^squaring_count) * factors`.
+    #[inline(never)]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    fn square_and_multiply(&self, squaring_count: u32, factors: &Self) -> Self {
+        let mut powers = self.0;
+        for _ in 0..squaring_count {
+            for power in &mut powers {
+                *power = power.square();
+            }
+        }
+        for (power, factor) in powers.iter_mut().zip(&factors.0) {
+            *power = power.multiply(factor);
+        }
+        Self(powers)
     }
 
     /// Returns `self^((p - 5) / 8)`. That exponent is `2^252 - 3`: 250 ones, a zero and a one.
@@ -230,20 +273,6 @@ impl FieldElements {
         let ones_100 = ones_50.square_and_multiply(50, &ones_50);
         let ones_200 = ones_100.square_and_multiply(100, &ones_100);
         ones_200.square_and_multiply(50, &ones_50).square_and_multiply(2, self)
-    }
-
-    /// Returns a square root of `u / v`, and the lanes that have one, as in RFC 8032, section 5.1.3.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn compute_ratio_root(u: &Self, v: &Self) -> (Self, LaneMask) {
-        let v2 = v.square();
-        let uv3 = u.multiply(v).multiply(&v2);
-        let candidate = uv3.multiply(&uv3.multiply(&v2.square()).raise_to_root_exponent());
-        let check = v.multiply(&candidate.square());
-        let (equal_lanes, opposite_lanes) =
-            (check.subtract(u).find_zero_lanes(), check.add(u).find_zero_lanes());
-        let root =
-            candidate.replace_lanes(opposite_lanes, &candidate.multiply(&Self::SQRT_MINUS_ONE));
-        (root, equal_lanes | opposite_lanes)
     }
 }
 

@@ -3,17 +3,19 @@
 mod field;
 mod multiscalar;
 mod point;
+mod product_sum;
 mod vector;
 
 use std::collections::HashMap;
 
+use buttonwood_sha2_lanes::{Backend, sha512};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use sha2::{Digest, Sha512};
 
 use self::multiscalar::{Term, sum_terms};
+use self::product_sum::{ProductSum, read_limbs};
 use crate::SignedMessage;
 
 /// The signed digits of a number of this size fit 128 bits.
@@ -27,22 +29,30 @@ pub fn verify_batch(batch: &[SignedMessage], random_seed: [u8; 32]) -> bool {
 
 /// Returns `None` if some `s` is not canonical. Signatures of one key share a term.
 fn build_terms(batch: &[SignedMessage], random_seed: [u8; 32]) -> Option<Vec<Term>> {
+    let challenges = sha512::hash_batch(Backend::detect_fastest(), batch, |signed, input| {
+        input.append(&signed.signature[..32]);
+        input.append(signed.public_key);
+        input.append(signed.message);
+    });
+    let max_s: [u64; 4] = read_limbs((-Scalar::ONE).as_bytes());
     let mut random = StdRng::from_seed(random_seed);
     let mut terms = Vec::with_capacity(2 * batch.len() + 1);
-    let mut key_scalars = HashMap::<_, Scalar>::with_capacity(batch.len());
-    let mut base_scalar = Scalar::ZERO;
-    for SignedMessage { public_key, signature, message } in batch {
-        let (&[r, s], []) = signature.as_chunks() else { unreachable!("64 bytes are two halves") };
-        let s = Scalar::from_canonical_bytes(s).into_option()?;
-        let hash = Sha512::new().chain_update(r).chain_update(public_key).chain_update(message);
-        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        let z = Scalar::from(random.random::<u128>() >> (u128::BITS - COEFFICIENT_BITS));
-        terms.push(Term { scalar: z, point: r });
-        let key_scalar = z * k;
-        key_scalars.entry(**public_key).and_modify(|sum| *sum += key_scalar).or_insert(key_scalar);
-        base_scalar -= z * s;
+    let mut key_sums = HashMap::<_, ProductSum>::with_capacity(batch.len());
+    let mut base_sum = ProductSum::default();
+    for (SignedMessage { public_key, signature, .. }, k) in batch.iter().zip(&challenges) {
+        let (&[r, s], []) = signature.as_chunks::<32>() else {
+            unreachable!("64 bytes are two halves")
+        };
+        let s: [u64; 4] = read_limbs(&s);
+        if s.iter().rev().gt(max_s.iter().rev()) {
+            return None;
+        }
+        let z = random.random::<u128>() >> (u128::BITS - COEFFICIENT_BITS);
+        terms.push(Term { scalar: z.into(), point: r });
+        key_sums.entry(*public_key).or_default().add_product(z, &read_limbs::<8>(k));
+        base_sum.add_product(z, &s);
     }
-    terms.extend(key_scalars.into_iter().map(|(point, scalar)| Term { scalar, point }));
-    terms.push(Term { scalar: base_scalar, point: ED25519_BASEPOINT_COMPRESSED.0 });
+    terms.extend(key_sums.iter().map(|(key, sum)| Term { scalar: sum.reduce(), point: **key }));
+    terms.push(Term { scalar: -base_sum.reduce(), point: ED25519_BASEPOINT_COMPRESSED.0 });
     Some(terms)
 }

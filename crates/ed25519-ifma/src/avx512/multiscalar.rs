@@ -15,7 +15,7 @@ use std::array;
 use curve25519_dalek::Scalar;
 
 use super::field::LIMB_COUNT;
-use super::point::{Addends, Points};
+use super::point::{Addends, AffinePoints, Points};
 use super::vector::{
     ALL_LANES, LANE_COUNT, LaneMask, Vector, broadcast, from_lanes, to_lanes, transpose,
 };
@@ -79,15 +79,21 @@ impl<const BITS: usize> Digits<BITS> {
 /// Returns the sum in every lane, or `None` if a term's point is not on the curve.
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn sum_terms(terms: &[Term]) -> Option<Points> {
-    let mut points = Vec::with_capacity(terms.len().div_ceil(LANE_COUNT));
-    for group in terms.chunks(LANE_COUNT) {
-        // The lanes after the last term repeat a point, and are never added.
-        let encodings = array::from_fn(|lane| group.get(lane).unwrap_or(&group[0]).point);
-        points.push(Points::decompress(&encodings)?);
+    // The lanes after the last term repeat a point, and are never added.
+    let list_encodings =
+        |group: &[Term]| array::from_fn(|i| group.get(i).unwrap_or(&group[0]).point);
+    let groups = Vec::from_iter(terms.chunks(LANE_COUNT).map(list_encodings));
+    let (mut points, (pairs, unpaired)) =
+        (Vec::with_capacity(groups.len()), groups.as_chunks::<2>());
+    for pair in pairs {
+        AffinePoints::decompress(pair, &mut points)?;
+    }
+    for group in unpaired {
+        AffinePoints::decompress(array::from_ref(group), &mut points)?;
     }
     Some(match terms.len() < MIN_BUCKET_TERMS {
         true => combine_rows(&sum_rows_with_tables(terms, &points), TABLE_DIGIT_BITS),
-        false => combine_rows(&sum_rows_with_buckets(terms, points), BUCKET_DIGIT_BITS),
+        false => combine_rows(&sum_rows_with_buckets(terms, &points), BUCKET_DIGIT_BITS),
     })
 }
 
@@ -125,10 +131,10 @@ fn build_tables(points: &Points) -> [Addends; LANE_COUNT] {
 }
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn sum_rows_with_tables(terms: &[Term], points: &[Points]) -> Vec<Points> {
+fn sum_rows_with_tables(terms: &[Term], points: &[AffinePoints]) -> Vec<Points> {
     let mut row_sums = vec![Points::IDENTITY; Digits::<TABLE_DIGIT_BITS>::ROW_COUNT];
     for (group, points) in terms.chunks(LANE_COUNT).zip(points) {
-        for (term, table) in group.iter().zip(&build_tables(points)) {
+        for (term, table) in group.iter().zip(&build_tables(&points.to_extended())) {
             let digits = Digits::<TABLE_DIGIT_BITS>::new(&term.scalar);
             for (row_index, sum) in row_sums.iter_mut().enumerate() {
                 let Some(row) = digits.get_row(row_index) else { continue };
@@ -178,8 +184,8 @@ impl Buckets {
 }
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn sum_rows_with_buckets(terms: &[Term], points: Vec<Points>) -> Vec<Points> {
-    let addends = Vec::from_iter(points.into_iter().map(|points| points.to_addends()));
+fn sum_rows_with_buckets(terms: &[Term], points: &[AffinePoints]) -> Vec<Points> {
+    let addends = Vec::from_iter(points.iter().map(|points| points.to_addends()));
     let digits =
         Vec::from_iter(terms.iter().map(|term| Digits::<BUCKET_DIGIT_BITS>::new(&term.scalar)));
     let mut buckets = Buckets(vec![[[broadcast(0); _]; _]; MAX_BUCKET_DIGIT + 1]);
@@ -189,10 +195,11 @@ fn sum_rows_with_buckets(terms: &[Term], points: Vec<Points>) -> Vec<Points> {
         }
         for (index, digits) in digits.iter().enumerate() {
             let Some(row) = digits.get_row(row_index) else { continue };
-            let sources = broadcast((index % LANE_COUNT) as u64);
             // The bucket of the magnitude 0 is never summed.
-            let addend = addends[index / LANE_COUNT].select_lanes(sources, row.negative_lanes, 0);
-            buckets.store_points(row.magnitudes, &buckets.load_points(row.magnitudes).add(&addend));
+            let (addends, lane) = (&addends[index / LANE_COUNT], index % LANE_COUNT);
+            let sums = buckets.load_points(row.magnitudes);
+            buckets
+                .store_points(row.magnitudes, &sums.add_affine(addends, lane, row.negative_lanes));
         }
         // The bucket of the magnitude `m` is in `m` of the running sums.
         let (mut running_sum, mut row_sum) = (Points::IDENTITY, Points::IDENTITY);

@@ -31,22 +31,54 @@ pub struct Points(pub [FieldElements; 4]);
 #[derive(Clone, Copy)]
 pub struct Addends(pub [FieldElements; 4]);
 
+/// [`Addends`] with `Z = 1`, which saves a multiplication: `[y + x, y - x, 2 * d * x * y]`.
+pub struct AffineAddends([FieldElements; 3]);
+
+/// Points with `Z = 1`.
+pub struct AffinePoints {
+    x: FieldElements,
+    y: FieldElements,
+}
+
+impl AffinePoints {
+    /// Appends the points of `COUNT` vectors, or returns `None` unless all are on the curve. As ZIP-215
+    /// requires, it accepts a `y` of `p` or more, and a sign bit on an `x` of zero.
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn decompress<const COUNT: usize>(
+        groups: &[[[u8; 32]; LANE_COUNT]; COUNT],
+        output: &mut Vec<Self>,
+    ) -> Option<()> {
+        let (y_coordinates, one) =
+            (groups.each_ref().map(FieldElements::from_bytes), FieldElements::ONE);
+        let roots = FieldElements::compute_ratio_roots(&y_coordinates.map(|y| {
+            let y2 = y.square();
+            (y2.subtract(&one), y2.multiply(&D).add(&one))
+        }));
+        for ((encodings, y), (x, valid_lanes)) in groups.iter().zip(y_coordinates).zip(roots) {
+            if valid_lanes != ALL_LANES {
+                return None;
+            }
+            let sign_bits = encodings.iter().rfold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
+            output.push(Self { x: x.negate_lanes(x.find_odd_lanes() ^ sign_bits), y });
+        }
+        Some(())
+    }
+
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn to_extended(&self) -> Points {
+        Points([self.x, self.y, FieldElements::ONE, self.x.multiply(&self.y)])
+    }
+
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn to_addends(&self) -> AffineAddends {
+        let [y_plus_x, y_minus_x, _, twice_dxy] = self.to_extended().to_addends().0;
+        AffineAddends([y_plus_x, y_minus_x, twice_dxy])
+    }
+}
+
 impl Points {
     pub const IDENTITY: Self =
         Self([FieldElements::ZERO, FieldElements::ONE, FieldElements::ONE, FieldElements::ZERO]);
-
-    /// Returns `None` unless all eight are on the curve. As ZIP-215 requires, it accepts a `y` of `p`
-    /// or more, and a sign bit on an `x` of zero.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn decompress(encodings: &[[u8; 32]; LANE_COUNT]) -> Option<Self> {
-        let (y, one) = (FieldElements::from_bytes(encodings), FieldElements::ONE);
-        let y2 = y.square();
-        let (x, valid_lanes) =
-            FieldElements::compute_ratio_root(&y2.subtract(&one), &y2.multiply(&D).add(&one));
-        let sign_bits = encodings.iter().rfold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
-        let x = x.negate_lanes(x.find_odd_lanes() ^ sign_bits);
-        (valid_lanes == ALL_LANES).then_some(Self([x, y, one, x.multiply(&y)]))
-    }
 
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn to_addends(self) -> Addends {
@@ -60,6 +92,28 @@ impl Points {
         let (a, b) = (y.subtract(x).multiply(y_minus_x), y.add(x).multiply(y_plus_x));
         let (c, d) = (t.multiply(twice_dt), z.multiply(twice_z));
         let (e, f, g, h) = (b.subtract(&a), d.subtract(&c), d.add(&c), b.add(&a));
+        Self([e.multiply(&f), g.multiply(&h), f.multiply(&g), e.multiply(&h)])
+    }
+
+    /// Adds the point in `lane` of `addends` to every lane, or its negative in `negative_lanes`.
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn add_affine(
+        &self,
+        addends: &AffineAddends,
+        lane: usize,
+        negative_lanes: LaneMask,
+    ) -> Self {
+        // Negation exchanges `y + x` with `y - x`. It also negates `c`, which exchanges `f` with `g`.
+        let exchange = |left: FieldElements, right: FieldElements| {
+            (left.replace_lanes(negative_lanes, &right), right.replace_lanes(negative_lanes, &left))
+        };
+        let ([x, y, z, t], [y_plus_x, y_minus_x, twice_dxy]) = (&self.0, &addends.0);
+        let (y_plus_x, y_minus_x) =
+            exchange(y_plus_x.broadcast_lane(lane), y_minus_x.broadcast_lane(lane));
+        let (a, b) = (y.subtract(x).multiply(&y_minus_x), y.add(x).multiply(&y_plus_x));
+        let (c, d) = (t.multiply(&twice_dxy.broadcast_lane(lane)), z.add(z));
+        let (e, (f, g), h) = (b.subtract(&a), exchange(d.subtract(&c), d.add(&c)), b.add(&a));
         Self([e.multiply(&f), g.multiply(&h), f.multiply(&g), e.multiply(&h)])
     }
 

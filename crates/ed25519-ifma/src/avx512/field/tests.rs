@@ -5,7 +5,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::avx512::vector::to_lanes;
 
 const MAX_LIMB: u64 = (1 << LIMB_BITS) + (1 << 18) - 1;
 const ROUND_COUNT: usize = 2_000;
