@@ -28,6 +28,7 @@ mod messages;
 mod metrics;
 mod network;
 mod offload;
+mod payload;
 mod peers;
 mod pre_vote_block;
 mod purge;

@@ -8,10 +8,11 @@ use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
 use crate::log::Log;
 use crate::messages::MAX_APPEND_BATCH_BYTES;
+use crate::payload::Proposal;
 use crate::peers::Peers;
 use crate::raft_types::{RaftEntry, RaftLogId, RaftVote, Types};
 use crate::state::SharedState;
-use crate::types::{Entry, Payload, Vote};
+use crate::types::{Entry, Vote};
 
 pub(crate) struct LogStorage(pub Arc<Peers>, pub Arc<dyn SharedState>);
 
@@ -106,7 +107,7 @@ impl RaftLogStorage<Types> for LogStorage {
         let entries = Vec::from_iter(entries.into_iter().map(Entry::from));
         for Entry { id, payload } in &entries {
             if !self.0.history.is_irrevocable()
-                && matches!(payload, Payload::Command(command) if self.1.is_irrevocable(command))
+                && matches!(payload.to_proposal(), Some(Proposal::Command(command)) if self.1.is_irrevocable(&command))
             {
                 self.0.history.mark_irrevocable(*id);
             }

@@ -2,10 +2,8 @@
 
 use std::any::Any;
 use std::collections::BTreeSet;
-use std::fmt;
 
 use buttonwood_protocol::REPLICA_COUNT;
-use bytes::Bytes;
 use openraft::impls::{EmptyNode, EntryPayload, Membership, TokioRuntime};
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias::{EntryOf, LogIdOf, StoredMembershipOf, VoteOf};
@@ -13,21 +11,8 @@ use openraft::vote::leader_id_std::{CommittedLeaderId, LeaderId};
 use parking_lot::Mutex;
 
 use crate::applier::SharedApplier;
+use crate::payload::RaftPayload;
 use crate::types::{Entry, LogId, Payload, Vote};
-
-pub(crate) struct Command(pub Bytes);
-
-impl fmt::Display for Command {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "command of {} bytes", self.0.len())
-    }
-}
-
-impl fmt::Debug for Command {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
 
 /// A `StateMachine::Output`, erased so that openraft is compiled once, in this crate. The mutex
 /// only provides the `Sync` that openraft requires.
@@ -38,7 +23,7 @@ pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
-        D = Command,
+        D = RaftPayload,
         R = Option<Output>,
         NodeId = u8,
         Node = EmptyNode,
@@ -94,7 +79,7 @@ impl From<Entry> for RaftEntry {
         let payload = match entry.payload {
             Payload::Blank => EntryPayload::Blank,
             Payload::Membership => EntryPayload::Membership(build_membership()),
-            Payload::Command(command) => EntryPayload::Normal(Command(command)),
+            payload => EntryPayload::Normal(RaftPayload(payload)),
         };
         Self { log_id: entry.id.into(), payload }
     }
@@ -105,7 +90,7 @@ impl From<RaftEntry> for Entry {
         let payload = match entry.payload {
             EntryPayload::Blank => Payload::Blank,
             EntryPayload::Membership(_) => Payload::Membership,
-            EntryPayload::Normal(Command(command)) => Payload::Command(command),
+            EntryPayload::Normal(RaftPayload(payload)) => payload,
         };
         Self { id: entry.log_id.into(), payload }
     }

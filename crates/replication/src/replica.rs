@@ -15,7 +15,8 @@ use crate::admin::{get_status, serve_admin};
 use crate::context::{ReplicaContext, StoredState};
 use crate::leadership::{hand_over_before_stop, report_redirect};
 use crate::log::inspect_log;
-use crate::raft_types::{Command, Output, Raft};
+use crate::payload::Proposal;
+use crate::raft_types::{Output, Raft};
 use crate::state::{Loader, TypedState};
 use crate::{
     LeaderCheck, MAX_COMMAND_BYTES, NotLeader, ReplicaStatus, ReplicatedState, ReplicationError,
@@ -197,8 +198,9 @@ impl Handle {
     async fn propose(&self, command: Bytes) -> Result<Output, NotLeader> {
         let length = command.len();
         assert!(length <= MAX_COMMAND_BYTES, "command length {length} exceeds {MAX_COMMAND_BYTES}");
-        let proposal = self
-            .run_as_leader(|raft| async { raft.client_write(Command(command)).await.ok()?.data });
+        let proposal = self.run_as_leader(|raft| async {
+            raft.client_write(Proposal::Command(command).into()).await.ok()?.data
+        });
         self.context.peers.lazy_follower.watch_proposal(length, proposal).await
     }
 

@@ -7,7 +7,8 @@ use buttonwood_storage::Store;
 use parking_lot::Mutex as BlockingMutex;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use crate::offload::{apply_segment, decode_command};
+use crate::offload::apply_segment;
+use crate::payload::Proposal;
 use crate::raft_types::Output;
 
 pub trait StateMachine: Send + Sized + 'static {
@@ -48,13 +49,13 @@ pub struct ReplicatedState<M> {
 }
 
 impl<M: StateMachine> ReplicatedState<M> {
-    /// Returns `None` for a command that is this crate's own.
-    pub(crate) fn apply_command(&mut self, command: &[u8]) -> Option<M::Output> {
+    /// Returns the machine's output for a command.
+    pub(crate) fn apply_proposal(&mut self, proposal: &Proposal) -> Option<M::Output> {
         let Self { machine, store } = self;
-        let Some(segment) = decode_command(command) else {
-            return Some(machine.apply(store, command));
-        };
-        apply_segment(machine, store, &segment);
+        match proposal {
+            Proposal::Command(command) => return Some(machine.apply(store, command)),
+            Proposal::ColdSegment(segment) => apply_segment(machine, store, segment),
+        }
         None
     }
 }
@@ -70,7 +71,7 @@ pub(crate) trait SharedState: Send + Sync {
 
 pub(crate) trait LockedState: Send {
     fn get_store(&mut self) -> &mut Store;
-    fn apply_command(&mut self, command: &[u8]) -> Output;
+    fn apply_proposal(&mut self, proposal: &Proposal) -> Output;
     fn can_apply_inline(&self, command: &[u8]) -> bool;
     fn find_offload_limit(&self) -> u64;
     fn prepare_flush(&mut self);
@@ -102,7 +103,7 @@ impl<M: StateMachine> SharedState for TypedState<M> {
     }
 
     fn is_irrevocable(&self, command: &[u8]) -> bool {
-        decode_command(command).is_none() && M::is_irrevocable(command)
+        M::is_irrevocable(command)
     }
 }
 
@@ -111,8 +112,8 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
         &mut self.state.store
     }
 
-    fn apply_command(&mut self, command: &[u8]) -> Output {
-        BlockingMutex::new(match self.state.apply_command(command) {
+    fn apply_proposal(&mut self, proposal: &Proposal) -> Output {
+        BlockingMutex::new(match self.state.apply_proposal(proposal) {
             Some(output) => Box::new(output),
             None => Box::new(()),
         })

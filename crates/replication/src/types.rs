@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{REPLICA_COUNT, SignedNodeRecord};
-use bytes::Bytes;
+
+pub(crate) use crate::payload::Payload;
 
 /// The largest command that can be proposed.
 pub const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -40,15 +41,6 @@ pub(crate) struct Vote {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Payload {
-    /// The first entry of a term.
-    Blank,
-    /// The first entry of the log. The members are always the indexes below `REPLICA_COUNT`.
-    Membership,
-    Command(Bytes),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub id: LogId,
     pub payload: Payload,
@@ -57,10 +49,7 @@ pub(crate) struct Entry {
 impl Entry {
     /// Returns an upper bound on the entry's size in the log and on the wire.
     pub fn get_size_bytes(&self) -> usize {
-        match &self.payload {
-            Payload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len(),
-            Payload::Blank | Payload::Membership => ENTRY_OVERHEAD_BYTES,
-        }
+        ENTRY_OVERHEAD_BYTES + self.payload.get_size_bytes()
     }
 }
 

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::{IoContext, Result, StorageError, indicates_damage};
 
 /// The version of every on-disk format under a data directory.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// Each version only adds to the previous one, so an upgrade rewrites nothing but the identity.
 pub const READABLE_FORMAT_VERSIONS: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 

@@ -12,8 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::Refusal;
 use crate::tls::TlsStream;
 
-/// The version of every message between nodes. Release 0.1.0 sends 1, and 0.2.0 sends 2.
-pub(crate) const FORMAT_VERSION: u16 = 3;
+/// The version of every message between nodes. Releases 0.1.0 to 0.3.0 send 1 to 3.
+pub(crate) const FORMAT_VERSION: u16 = 4;
 const MAX_HANDSHAKE_BYTES: u16 = 2048;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn other_version_is_refused_whatever_its_body() {
-        for actual in [1, 2, FORMAT_VERSION + 1] {
+        for actual in [1, 2, 3, FORMAT_VERSION + 1] {
             let expected = Refusal::WrongVersion { expected: FORMAT_VERSION, actual };
             let bytes = encode(&(actual, 0xff_u8));
             assert_eq!(decode_hello::<ClientHello>(&bytes).err(), Some(expected));

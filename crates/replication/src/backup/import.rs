@@ -8,8 +8,8 @@ use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::context::LOG_DIRECTORY;
 use crate::history::StoredHistory;
 use crate::log::Log;
-use crate::offload::decode_command;
-use crate::types::{Entry, Payload, get_next_index};
+use crate::payload::Proposal;
+use crate::types::{Entry, get_next_index};
 
 /// Marks a data directory that was built from a backup. A role that acts on the mark removes it.
 pub const RESTORE_MARKER_FILE: &str = "restored";
@@ -24,9 +24,9 @@ pub struct ImportedBackup {
 
 /// Returns the segment that `entry` adds to the manifest.
 pub(super) fn find_cold_segment(entry: &Entry) -> Option<ColdSegment> {
-    match &entry.payload {
-        Payload::Command(command) => decode_command(command),
-        _ => None,
+    match entry.payload.to_proposal()? {
+        Proposal::ColdSegment(segment) => Some(*segment),
+        Proposal::Command(_) => None,
     }
 }
 

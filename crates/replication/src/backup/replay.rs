@@ -7,7 +7,7 @@ use super::import::{ImportedBackup, RESTORE_MARKER_FILE, find_cold_segment};
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
 use crate::log::{Log, inspect_log};
-use crate::types::{Payload, get_next_index};
+use crate::types::get_next_index;
 use crate::{ReplicatedState, ReplicationError, StateMachine};
 
 /// Bounds the memory of a replay.
@@ -98,8 +98,8 @@ pub async fn replay_log<M: StateMachine>(
     while index < end_index {
         for entry in log.read_entries(index..end_index, CHUNK_BYTES).await {
             index += 1;
-            if let Payload::Command(command) = entry.payload {
-                state.apply_command(&command);
+            if let Some(proposal) = entry.payload.to_proposal() {
+                state.apply_proposal(&proposal);
             }
         }
         if state.store.get_unflushed_bytes() >= MAX_UNFLUSHED_BYTES {

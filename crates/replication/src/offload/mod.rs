@@ -7,7 +7,7 @@
 //!
 //! A crash before step 3 leaves at most a round's objects that no manifest names. No object is ever deleted.
 
-mod command;
+mod manifest;
 mod schedule;
 mod verification;
 
@@ -21,13 +21,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::command::{apply_segment, decode_command};
+pub(crate) use self::manifest::apply_segment;
 use self::schedule::OffloadSchedule;
 use self::verification::{VerificationError, request_verification, serve_verifications};
 use crate::Role;
 use crate::backup::serve_objects;
 use crate::context::ReplicaContext;
-use crate::raft_types::Command;
+use crate::payload::Proposal;
 
 /// A segment is cut this much shorter after each wrong object, which gives it another name.
 const RENAME_STEP_BYTES: u64 = 8 << 10;
@@ -228,13 +228,14 @@ impl Offloader {
         let (Ok(raft), Some(last)) = (self.context.get_raft(), segments.last()) else {
             return false;
         };
-        let commands = segments.iter().map(|segment| Command(command::encode_command(segment)));
+        let proposals =
+            segments.iter().map(|segment| Proposal::ColdSegment(segment.clone().into()));
         let mut role = self.context.role.subscribe();
         // An entry is valid whoever commits it, and has no effect out of order. So nothing depends on the
         // outcome of these calls.
         tokio::select! {
             biased;
-            _ = join_all(commands.map(|command| raft.client_write(command))) => {}
+            _ = join_all(proposals.map(|proposal| raft.client_write(proposal.into()))) => {}
             _ = role.wait_for(|role| !matches!(role, Role::Leader { .. })) => {}
         }
         self.get_local_offsets().await.start == last.get_offsets().end
