@@ -3,9 +3,10 @@
 
 use std::path::{Path, PathBuf};
 
+use buttonwood_client::ErrorCode;
 use buttonwood_deployment::object_store::ColdError;
 use buttonwood_deployment::{
-    BackupError, Deployment, LoadedNode, NetworkBackup, NetworkBackupReport, RestoreOutcome,
+    BackupError, Deployment, LoadedNode, NetworkBackup, NetworkBackupReport, RestoreOutcome, layout,
 };
 use buttonwood_protocol::ChainId;
 use clap::{Args, Subcommand};
@@ -16,6 +17,7 @@ use crate::connection::open_deployment;
 use crate::devnet::Devnet;
 use crate::failure::{Failure, FailureClass};
 use crate::output::format_time;
+use crate::supervisor_lock::LOCK_FILE;
 
 #[derive(Subcommand)]
 pub enum BackupCommand {
@@ -39,8 +41,8 @@ pub struct ReplicaArguments {
     /// The replica's TOML file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Where the replica writes its state; under `host run`, DATA_DIRECTORY/NODE [default: the
-    /// file's directory]
+    /// Where the replica writes its state; under `host run`, DATA_DIRECTORY/NODE. `restore`
+    /// requires it for a replica of a host's bundle [default: the file's directory]
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: Option<PathBuf>,
 }
@@ -64,13 +66,45 @@ fn convert_backup_error(error: BackupError) -> Failure {
     Failure::new(class, code, error)
 }
 
+/// Refuses a state directory that the replica would not read.
+fn check_state_directory(replica: &ReplicaArguments, node: &LoadedNode) -> Result<(), Failure> {
+    let name = node.config.node;
+    let message = match &replica.state_directory {
+        _ if node.config.data_directory.as_ref().is_some_and(|path| path.is_absolute()) => {
+            return Ok(());
+        }
+        Some(directory) if directory.join(LOCK_FILE).exists() => format!(
+            "--state-directory {} is a supervisor's directory; pass the replica's own, which under \
+             `host run` is {}",
+            directory.display(),
+            directory.join(name.to_string()).display()
+        ),
+        None if !is_local_node(&replica.config) => format!(
+            "pass --state-directory: under `host run`, {name} reads its data from \
+             DATA_DIRECTORY/{name}, and under `node` without that option, from the directory of {}",
+            replica.config.display()
+        ),
+        _ => return Ok(()),
+    };
+    Err(Failure::from_code(ErrorCode::InvalidArgument, message))
+}
+
+/// Returns whether the configuration is of a network without hosts, whose nodes keep their state beside it.
+fn is_local_node(config_path: &Path) -> bool {
+    let root = config_path.with_file_name(layout::ROOT_FROM_NODE_DIRECTORY);
+    root.join(layout::OPERATOR_KEY_FILE).exists()
+}
+
 pub async fn run_command(command: BackupCommand) -> Result<Value, Failure> {
     let (BackupCommand::Backup { replica, output_file: path }
     | BackupCommand::Restore { replica, backup_file: path }) = &command;
     let node = LoadedNode::load_with_state(&replica.config, replica.state_directory.clone())?;
     let summary = match command {
         BackupCommand::Backup { .. } => node.write_backup(path).await,
-        BackupCommand::Restore { .. } => node.restore_backup(path, None).await,
+        BackupCommand::Restore { .. } => {
+            check_state_directory(replica, &node)?;
+            node.restore_backup(path, None).await
+        }
     };
     let summary = summary.map_err(convert_backup_error)?;
     Ok(json!({

@@ -8,6 +8,7 @@ mod backup;
 mod claims;
 mod completions;
 mod connection;
+mod core_dumps;
 mod demo;
 mod deploy;
 mod devnet;
@@ -60,6 +61,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> Result<(), Failure> {
+    core_dumps::forbid_core_dumps()?;
     let report = match command {
         Command::Deploy(arguments) => run_async(deploy::run_command(arguments, options)),
         Command::Wallet(command) => wallet::run_command(command),

@@ -22,6 +22,10 @@ pub struct StreamArguments {
     /// The header hash before --from-height; the stream fails if a recovery has discarded that epoch
     #[arg(long, value_name = "HASH", value_parser = |text: &str| Hash::from_hex(text))]
     previous_hash: Option<Hash>,
+    /// Nothing below --from-height was read before. After a change of the aggregator's key, a later
+    /// height than 1 needs this or --previous-hash
+    #[arg(long, conflicts_with = "previous_hash")]
+    new_reader: bool,
     /// Stop after this epoch [default: follow until interrupted]
     #[arg(long)]
     to_height: Option<Height>,
@@ -33,11 +37,13 @@ enum StreamKind {
     Credits,
 }
 
-fn describe_resumption(stream: &TransferStream) -> String {
-    let hash_option =
-        stream.get_previous_hash().map(|hash| format!(" --previous-hash {}", hex::encode(hash)));
-    let height = stream.get_next_height();
-    format!("resume with --from-height {height}{}", hash_option.unwrap_or_default())
+fn describe_resumption(stream: &TransferStream, is_new_reader: bool) -> String {
+    let option = match stream.get_previous_hash() {
+        Some(hash) => format!(" --previous-hash {}", hex::encode(hash)),
+        None if is_new_reader => " --new-reader".to_owned(),
+        None => String::new(),
+    };
+    format!("resume with --from-height {}{option}", stream.get_next_height())
 }
 
 /// Prints one line for each transfer.
@@ -47,7 +53,8 @@ pub async fn run_command(
     printer: Printer,
 ) -> Result<(), Failure> {
     let client = connect(options).await?;
-    let StreamArguments { kind, chain, from_height, previous_hash, to_height } = arguments;
+    let StreamArguments { kind, chain, from_height, previous_hash, new_reader, to_height } =
+        arguments;
     if let Some(to_height) = to_height.filter(|to_height| *to_height < from_height) {
         let message = format!("--to-height {to_height} is below --from-height {from_height}");
         return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
@@ -56,16 +63,18 @@ pub async fn run_command(
         StreamKind::Exits => TransferKind::Exits,
         StreamKind::Credits => TransferKind::Credits,
     };
-    let mut stream =
-        client.subscribe_transfers(chain, kind, from_height).with_previous_hash(previous_hash);
+    let stream = client.subscribe_transfers(chain, kind, from_height);
+    let mut stream = stream.with_previous_hash(previous_hash).with_new_reader(new_reader);
     while to_height.is_none_or(|to_height| stream.get_next_height() <= to_height) {
         let epoch = stream.receive_epoch().await.map_err(|error| match error.is_retriable() {
-            true => Failure::from(error).with_note(describe_resumption(&stream)),
+            true => Failure::from(error).with_note(describe_resumption(&stream, new_reader)),
             false => error.into(),
         })?;
+        let header_hash = hex::encode(epoch.certificate.header.compute_hash());
         for exit in &epoch.transfers {
             let mut view = describe_exit(exit, &client.get_registry());
             view["height"] = json!(epoch.certificate.header.height.0);
+            view["header_hash"] = json!(header_hash);
             printer.print_line(&render_pairs(&view), &view)?;
         }
     }

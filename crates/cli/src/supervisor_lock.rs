@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::failure::{Failure, FailureClass, IoContext};
 
-const LOCK_FILE: &str = "supervisor.lock";
+pub const LOCK_FILE: &str = "supervisor.lock";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 

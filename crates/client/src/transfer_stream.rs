@@ -43,6 +43,8 @@ struct Cursor {
     kind: TransferKind,
     next_height: Height,
     previous_hash: Option<Hash>,
+    /// Whether the reader holds nothing of the epochs below its first height.
+    is_new_reader: bool,
 }
 
 impl Cursor {
@@ -72,7 +74,13 @@ impl Client {
         kind: TransferKind,
         from_height: Height,
     ) -> TransferStream {
-        let cursor = Cursor { chain, kind, next_height: from_height, previous_hash: None };
+        let cursor = Cursor {
+            chain,
+            kind,
+            next_height: from_height,
+            previous_hash: None,
+            is_new_reader: false,
+        };
         TransferStream {
             client: self.clone(),
             cursor,
@@ -95,6 +103,42 @@ impl Client {
             }
         });
         if is_discarded { Err(cursor.report_discarded_epoch()) } else { Ok(()) }
+    }
+
+    /// Without the hash of the epoch before `cursor`, only a certificate under the aggregator's first key
+    /// shows that no recovery has replaced that epoch, because each recovery installs a key.
+    async fn check_unhashed_cursor(
+        &self,
+        cursor: Cursor,
+        is_heartbeat: bool,
+    ) -> Result<(), ApiError> {
+        let Cursor { chain, next_height, previous_hash: None, is_new_reader: false, .. } = cursor
+        else {
+            return Ok(());
+        };
+        if next_height <= Height(1)
+            || self.get_registry().get_aggregator_key().1 == RegistryVersion(0)
+        {
+            return Ok(());
+        }
+        let height = Height(next_height.0 - 1);
+        let latest_height = match is_heartbeat {
+            true => self.fetch_latest_header(chain).await.map(|header| header.height),
+            false => Some(next_height),
+        };
+        // A failed read decides nothing: the next response repeats this check.
+        let Some(latest_height) = latest_height else { return Ok(()) };
+        let is_original = latest_height >= height && {
+            let certificate = self.get_certificate(chain, Some(height)).await?;
+            let sequence = certificate.inclusion.checkpoint.checkpoint.sequence;
+            self.get_registry().get_checkpoint_key(sequence).1 == RegistryVersion(0)
+        };
+        let message = format!(
+            "the aggregator's key has changed, so a recovery may have replaced the epochs of chain \
+             {chain} below height {next_height}; pass the hash of the last header that was read, or \
+             declare a new reader"
+        );
+        is_original.then_some(()).ok_or_else(|| ApiError::new(ErrorCode::NotFound, message))
     }
 
     async fn fetch_latest_header(&self, chain: ChainId) -> Option<EpochHeader> {
@@ -185,6 +229,13 @@ impl TransferStream {
         self
     }
 
+    /// Declares that the reader holds nothing of the epochs below the first height. After a change of the
+    /// aggregator's key, a stream from a later height than 1 needs this or [`Self::with_previous_hash`].
+    pub fn with_new_reader(mut self, is_new_reader: bool) -> Self {
+        self.cursor.is_new_reader = is_new_reader;
+        self
+    }
+
     async fn receive_response(&mut self) -> Result<(), ApiError> {
         let is_resumed = self.task.is_some();
         let task = self.task.get_or_insert_with(|| {
@@ -223,6 +274,7 @@ async fn receive_with_retries(
             response.ok_or_else(|| Failure::from_lost_connection("the subscription ended"))?
         };
         if let Some(response) = retry.run_attempt(&subscription.server, attempt).await? {
+            client.check_unhashed_cursor(cursor, response.0.is_empty()).await?;
             if response.0.is_empty() {
                 client.check_cursor(cursor).await.map_err(|failure| failure.error)?;
             }

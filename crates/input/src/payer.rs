@@ -54,6 +54,13 @@ fn is_memo_name(name: &str) -> bool {
     MEMO_NAMES.contains(&name.strip_suffix('s').unwrap_or(&name))
 }
 
+/// Returns the first column that is named `invoice` or `invoices`, and is not ignored.
+pub fn find_invoice_column(sheet: &Sheet, ignored_columns: &[String]) -> Option<usize> {
+    sheet.header.iter().position(|name| {
+        contains_name(&["invoice", "invoices"], name) && !contains_name(ignored_columns, name)
+    })
+}
+
 /// Only the whole sequence of [`RESULT_COLUMNS`] counts, because `Paid by` alone may name the payer.
 fn is_result_column(header: &StringRecord, index: usize) -> bool {
     let offset = RESULT_COLUMNS.iter().position(|name| is_same_name(name, &header[index]));

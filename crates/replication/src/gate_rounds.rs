@@ -223,18 +223,28 @@ impl<'a> GateRounds<'a> {
                 .await;
             return Ok(());
         }
-        self.publish_divergence(&reports);
         let running_count = self.reports.lock().iter().filter(|it| it.has_passed_gate).count();
-        if is_undone
+        let is_replaceable = is_undone
             || (is_superseded || is_own_discarded && has_peer_quorum && running_count > 1)
-                && may_discard_data(context).await
-        {
+                && may_discard_data(context).await;
+        // No recovery need have taken place, and the operator has nothing to decide.
+        match is_superseded && is_replaceable {
+            true => tracing::warn!(
+                "this data is of release 0.2.0 or earlier, and the group has run since its upgrade, \
+                 so the replica copies its peers' data instead"
+            ),
+            false => self.publish_divergence(&reports),
+        }
+        if is_replaceable {
             match rename_directory(context).await {
                 Ok(()) => {
                     restart_process(context);
                     return Err(Restarting);
                 }
-                Err(error) => tracing::warn!(%error, "cannot rename the data directory"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot rename the data directory");
+                    self.publish_divergence(&reports);
+                }
             }
         }
         Ok(())

@@ -30,5 +30,6 @@ pub use loaded_node::LoadedNode;
 pub use log_queue::LogQueue;
 pub use preferred_leader::watch_preferred_leader;
 pub use run::{
-    NodeLifetime, RunningRole, prepare_node_process, raise_open_file_limit, run_node, start_role,
+    NodeLifetime, RESTART_EXIT_CODE, RunningRole, prepare_node_process, raise_open_file_limit,
+    run_node, start_role,
 };

@@ -124,7 +124,7 @@ async function fetchLineHash(client: Client, chain: number, line: StoredLine) {
     const reason = `chain ${chain} is at height ${header.height}, below the journal's ${fromHeight}`;
     throw new ButtonwoodError("HISTORY_CHANGED", reason);
   }
-  for await (const epoch of client.subscribeDeposits({ chain, fromHeight })) {
+  for await (const epoch of client.subscribeDeposits({ chain, fromHeight, isNewReader: true })) {
     const certified = new Set(epoch.deposits.map(formatJson));
     if (line.deposits.every((deposit) => certified.has(formatJson(deposit))))
       return epoch.headerHash;

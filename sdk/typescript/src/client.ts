@@ -541,6 +541,6 @@ function verifyCreditOf(
 
 /** Reads each field by name, because a spread would drop a class's getters. */
 function copySubscribeOptions(options: SubscribeOptions): SubscribeOptions {
-  const { chain, fromHeight, previousHash, signal } = options;
-  return { chain, fromHeight, previousHash, signal };
+  const { chain, fromHeight, previousHash, isNewReader, signal } = options;
+  return { chain, fromHeight, previousHash, isNewReader, signal };
 }

@@ -33,6 +33,11 @@ export interface SubscribeOptions extends CallOptions {
   fromHeight: bigint;
   /** The `headerHash` of the epoch before `fromHeight`. Another one throws `HISTORY_CHANGED`. */
   previousHash?: string | undefined;
+  /**
+   * The reader holds nothing of the epochs below `fromHeight`. After a change of the aggregator's
+   * key, a later height than 1 needs this or `previousHash`.
+   */
+  isNewReader?: boolean | undefined;
 }
 
 /** One increase of a wallet's balance. */
@@ -121,6 +126,8 @@ export class EpochReader {
     try {
       for (;;) {
         const page = await this.#caller.call(receivePage, { ...options, isDownload: true });
+        if (!previous && !firstHash && subscription)
+          await this.#checkUnhashedStart(subscription.service, page, options);
         if (page.length === 0 && subscription)
           await this.#checkCursor(subscription.service, getCursor(), options);
         previous = page.at(-1)?.certificate.header ?? previous;
@@ -132,27 +139,49 @@ export class EpochReader {
   }
 
   /**
+   * Without the hash of the epoch before `fromHeight`, only a certificate under the aggregator's
+   * first key shows that no recovery has replaced that epoch, because each recovery installs a key.
+   */
+  async #checkUnhashedStart(
+    service: Service,
+    page: EpochTransfers[],
+    options: SubscribeOptions,
+  ): Promise<void> {
+    const { chain, fromHeight, isNewReader } = options;
+    if (isNewReader || fromHeight <= 1n || !this.#verifier.registry.hasRetiredAggregatorKey) return;
+    const latest = page[0]?.certificate.header ?? (await this.#fetchLatestHeader(service, options));
+    // A failed read decides nothing: the next response repeats this check.
+    if (latest?.chain !== chain) return;
+    const height = fromHeight - 1n;
+    const isOriginal =
+      latest.height >= height &&
+      (await this.#caller.call(async (service, signal) => {
+        const { encoded } = await service.getCertificate({ chain, height }, { signal });
+        const { header, inclusion } = await this.#verifyCertificate(service, encoded);
+        checkProof(
+          header.chain === chain && header.height === height,
+          `the certificate is not for height ${height} of chain ${chain}`,
+        );
+        const { sequence } = inclusion.checkpoint.checkpoint;
+        return this.#verifier.registry.isUnderFirstAggregatorKey(sequence);
+      }, options));
+    if (isOriginal) return;
+    const reason = `the aggregator's key has changed, so a recovery may have replaced the epochs of chain ${chain} below height ${fromHeight}; pass previousHash, or isNewReader if none of them was read`;
+    throw new ButtonwoodError("HISTORY_CHANGED", reason);
+  }
+
+  /**
    * After a recovery, a subscription gets only heartbeats until the chain passes `cursor` again. A
    * failed read decides nothing: the next heartbeat repeats it.
    */
   async #checkCursor(
     service: Service,
     { height, hash }: Cursor,
-    { chain, signal }: SubscribeOptions,
+    options: SubscribeOptions,
   ): Promise<void> {
     if (!hash) return;
-    const options = { timeoutMs: CURSOR_CHECK_TIMEOUT_MS, ...(signal && { signal }) };
-    const latest = await service
-      .getCertificate({ chain }, options)
-      .then(({ encoded }) =>
-        this.#verifier.verify(service, (registry) => {
-          const certificate = decodeValue(certificateCoder, encoded);
-          registry.verifyCertificate(certificate);
-          return certificate.header;
-        }),
-      )
-      .catch(() => this.#verifier.fetchCertifiedHeader(service, chain, options))
-      .catch(() => undefined);
+    const { chain } = options;
+    const latest = await this.#fetchLatestHeader(service, options);
     if (latest?.chain !== chain || latest.height > height) return;
     // Each recovery retires a key. Without one, a lower certificate is merely outdated.
     const isDiscarded =
@@ -162,6 +191,27 @@ export class EpochReader {
     if (!isDiscarded) return;
     const reason = `chain ${chain} is at height ${latest.height}, and lacks the epoch ${height} that was read before; a recovery may have discarded that one`;
     throw new ButtonwoodError("HISTORY_CHANGED", reason);
+  }
+
+  /** Returns `undefined` if it cannot be read. */
+  #fetchLatestHeader(
+    service: Service,
+    { chain, signal }: SubscribeOptions,
+  ): Promise<EpochHeader | undefined> {
+    const options = { timeoutMs: CURSOR_CHECK_TIMEOUT_MS, ...(signal && { signal }) };
+    return service
+      .getCertificate({ chain }, options)
+      .then(async ({ encoded }) => (await this.#verifyCertificate(service, encoded)).header)
+      .catch(() => this.#verifier.fetchCertifiedHeader(service, chain, options))
+      .catch(() => undefined);
+  }
+
+  #verifyCertificate(service: Service, encoded: Uint8Array) {
+    return this.#verifier.verify(service, (registry) => {
+      const certificate = decodeValue(certificateCoder, encoded);
+      registry.verifyCertificate(certificate);
+      return certificate;
+    });
   }
 
   async *readTransfers(

@@ -93,6 +93,30 @@ test("a stream stops if a key was retired and its last epoch is above the chain"
   await assert.rejects(epochs.next(), { code: "HISTORY_CHANGED", retriable: false });
 });
 
+test("a stream without a hash starts only after an epoch under the first key", async () => {
+  await rotateKey("aggregator", "unhashed.key");
+  const client = await Client.connect(devnet);
+  const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
+  const payment = { kind: "transfer", recipient: alice.address, token: "0:0", amount: 1n } as const;
+  const { certificate } = await client.submit(await client.signAction(alice, 0, payment));
+  const readFirst = async (fromHeight: bigint, isNewReader = false) => {
+    const signal = AbortSignal.timeout(60_000);
+    for await (const epoch of client.subscribeDeposits({
+      chain: 0,
+      fromHeight,
+      isNewReader,
+      signal,
+    }))
+      return epoch.height;
+    return undefined;
+  };
+  const nextHeight = certificate.header.height + 1n;
+  assert.equal(await readFirst(2n), 2n);
+  assert.equal(await readFirst(nextHeight, true), nextHeight);
+  for (const height of [nextHeight, 1_000_000_000n])
+    await assert.rejects(readFirst(height), { code: "HISTORY_CHANGED", retriable: false });
+});
+
 test("a paused chain has a latest certificate, and its stream checks the cursor", async (context) => {
   await rotateKey("aggregator", "paused.key");
   // The chain stops answering this once it has sealed its next epoch.

@@ -41,7 +41,9 @@ pub async fn count_replayed_exits(
     let mut exit_count = 0;
     for cut_header in cut.chains.iter().map(|chain| &chain.header) {
         let (chain, first_height) = (cut_header.chain, cut_header.height.next());
-        let mut stream = client.subscribe_transfers(chain, TransferKind::Exits, first_height);
+        let mut stream = client
+            .subscribe_transfers(chain, TransferKind::Exits, first_height)
+            .with_new_reader(true);
         let mut remaining_count = 0;
         for height in (first_height.0..).map(Height) {
             let header = &client.get_certificate(chain, Some(height)).await?.header;

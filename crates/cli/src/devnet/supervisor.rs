@@ -4,8 +4,8 @@ use std::io;
 use std::os::fd::AsFd;
 
 use buttonwood_deployment::{
-    DeploymentError, LogQueue, LoopbackPorts, NodeCommand, Operator, PortRange, Supervisor,
-    SupervisorEvent, SupervisorOptions,
+    DeploymentError, LogQueue, LoopbackPorts, NodeCommand, Operator, PortRange, RESTART_EXIT_CODE,
+    Supervisor, SupervisorEvent, SupervisorOptions,
 };
 use rustix::process::{getpid, setsid};
 use tokio::io::AsyncReadExt;
@@ -60,7 +60,7 @@ async fn read_launcher_byte() -> Result<(), Failure> {
     read.await.map(drop).with_action("receive the confirmation of `devnet up`")
 }
 
-/// Fails at once if a node exits meanwhile. A halted network has to run for the command that resumes
+/// Fails at once if a node exits meanwhile, unless it asks for a restart. A halted network has to run for the command that resumes
 /// it, so it counts as ready, and its cause is returned.
 async fn wait_until_ready(
     supervisor: &mut Supervisor,
@@ -69,8 +69,11 @@ async fn wait_until_ready(
     let wait_for_failure = async {
         loop {
             for event in supervisor.wait_for_events().await {
-                if let SupervisorEvent::Failed(_, error) = event {
-                    return Err(error);
+                match event {
+                    SupervisorEvent::Failed(_, DeploymentError::NodeExited { status, .. })
+                        if status.code() == Some(RESTART_EXIT_CODE) => {}
+                    SupervisorEvent::Failed(_, error) => return Err(error),
+                    _ => {}
                 }
             }
         }

@@ -49,6 +49,12 @@ impl PayoutCommand<'_> {
                 format_time(time_ms)
             ));
         }
+        if run.has_unconfirmed_invoices {
+            print_notice(
+                "the chain has no record of this payout's invoices: the paid rows have these \
+                 recipients and amounts, but check that they were for these invoices",
+            );
+        }
         let is_paid = run.paid_row_count == self.file.get_rows().len();
         let mut result = signals.run_until_signal(self.check_payments(run)).await;
         let row_errors = result.is_err().then(|| self.list_row_errors());
@@ -140,6 +146,7 @@ impl PayoutCommand<'_> {
             "totals": Vec::from_iter(totals),
             "row_count": self.file.get_rows().len(),
             "paid_earlier_count": run.paid_row_count,
+            "has_unconfirmed_invoices": run.has_unconfirmed_invoices,
         });
         let minimum_status = self.lock.get_minimum_status();
         for status in PaymentStatus::ALL {
@@ -202,6 +209,11 @@ pub fn explain_error(path: &Path, error: PayoutError) -> Failure {
             "If this file is a new payout, pass a new --name. If it is an edited copy, a new name \
              would pay its rows twice: finish the original file, and put only the additional \
              payments in a new one",
+        ),
+        PayoutError::InvoiceConflict(_) => (
+            "PAYOUT_CONFLICT",
+            "To pay new invoices with the same amounts, pass a new --name, and --repeat-of with this \
+             one. If only their spelling has changed, resume with --ignore-column invoice",
         ),
         PayoutError::RepeatedRows => (
             "PAYOUT_REPEATED",

@@ -4,6 +4,8 @@ mod api;
 mod auditor;
 mod chain_operator;
 mod commands;
+#[cfg(target_os = "linux")]
+mod core_dumps;
 mod curl;
 mod daily_audits;
 mod damaged_data;

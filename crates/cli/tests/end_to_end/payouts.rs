@@ -559,3 +559,40 @@ async fn the_first_rows_of_a_large_payout_do_not_wait_for_its_last() {
     let (first_rows, last_rows) = (&heights[..10_000], &heights[35_000..]);
     assert!(first_rows.iter().max() <= last_rows.iter().min());
 }
+
+#[tokio::test]
+async fn other_invoices_with_the_same_amounts_never_count_as_paid() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let run_payout = |rows: [(u32, &str); 2], options: &str| {
+        let rows = rows.map(|(amount, invoice)| format!("\n1,{bob},USD,{amount},{invoice}"));
+        write_file(&network, "a.csv", format!("{HEADER},Invoice{}", rows.concat()));
+        network.run(&format!("{PAYOUT} a.csv {options}"))
+    };
+    let (january, february) = ([(5, "A-1"), (7, "A-2")], [(5, "B-1"), (7, "B-2")]);
+    run_payout(january, "--name rent").expect_json();
+    for (rows, options) in [
+        (february, "--name rent"),
+        (february, "--name rent --dry-run"),
+        ([(5, "A-2"), (7, "A-1")], "--name rent"),
+    ] {
+        run_payout(rows, options).expect_error(7, "PAYOUT_CONFLICT", "with other invoices");
+    }
+    assert_eq!(read_column(&network, "a.rent.results.csv", "Invoice"), ["A-1", "A-2"]);
+    for (rows, options) in [
+        ([(7, " A-2"), (5, "A-1")], "--name rent"),
+        ([(5, "a1"), (7, "a2")], "--name rent --ignore-column invoice"),
+    ] {
+        let report = run_payout(rows, options).expect_json();
+        assert_eq!(get_counts(&report), [2, 0, 2]);
+        assert_eq!(report["has_unconfirmed_invoices"], false);
+    }
+    network.check_balances(1_200, 1_200).await;
+    run_payout(february, "--name rent-2 --repeat-of rent").expect_json();
+    network.check_balances(2_400, 2_400).await;
+
+    // An earlier release records no invoices either.
+    run_payout([(1, ""), (2, "")], "--name fees").expect_json();
+    let report = run_payout([(1, "C-1"), (2, "C-2")], "--name fees").expect_json();
+    assert_eq!(report["has_unconfirmed_invoices"], true);
+}

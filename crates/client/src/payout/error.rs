@@ -32,6 +32,8 @@ pub enum PayoutError {
     NameRequired,
     #[error("this wallet has already started the payout \"{0}\" with other rows")]
     NameConflict(PayoutName),
+    #[error("this wallet has already started the payout \"{0}\" with other invoices")]
+    InvoiceConflict(PayoutName),
     #[error("this wallet has started the same rows under another name")]
     RepeatedRows,
     /// `start_time_ms` is a checkpoint time.

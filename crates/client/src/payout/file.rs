@@ -2,6 +2,7 @@
 
 use buttonwood_input::{
     AmountUnit, ColumnError, ColumnNames, Entry, EntryOptions, EntryParser, Row, Sheet,
+    find_invoice_column,
 };
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, Registry};
@@ -75,12 +76,17 @@ impl<'a> PayoutFile<'a> {
                 "the column {name:?} is part of each payment, so it cannot be ignored"
             )),
         })?;
+        let invoice_column = find_invoice_column(&self.sheet, options.ignored_columns);
         let (mut rows, mut errors) = (Vec::with_capacity(self.rows.len()), Vec::new());
         for row in &self.rows {
             let to_payment =
                 |entry| build_payment(entry, source, registry).map_err(|error| vec![error]);
             match parser.parse_row(row).and_then(to_payment) {
-                Ok(payment) => rows.push(PayoutRow { payment, label: row.cells.as_slice() }),
+                Ok(payment) => {
+                    let invoice = invoice_column.and_then(|index| row.cells.get(index));
+                    let invoice = invoice.unwrap_or_default().trim();
+                    rows.push(PayoutRow { payment, label: row.cells.as_slice(), invoice });
+                }
                 Err(causes) => errors.extend(
                     causes
                         .into_iter()

@@ -32,6 +32,7 @@ mod error;
 mod expiry_markers;
 mod file;
 mod guards;
+mod invoices;
 mod lookup;
 mod name;
 mod outcome;
@@ -44,7 +45,7 @@ use std::collections::BTreeMap;
 
 pub use buttonwood_input::{DecimalSeparator, EntryOptions, Row};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, TokenId};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, Hash, Output, TokenId};
 
 pub use self::error::{PayoutError, RowError};
 pub use self::file::{MAX_FILE_BYTES, MAX_FILE_ROWS, PayoutFile};
@@ -63,11 +64,13 @@ pub struct PayoutRow<'a> {
     /// Tells equal payments apart, so that each keeps its outcome when the rows are reordered. It
     /// changes no transfer id.
     pub label: &'a str,
+    /// Empty for none. A name that has paid other invoices refuses the payout. It is not published.
+    pub invoice: &'a str,
 }
 
 impl From<Output> for PayoutRow<'_> {
     fn from(payment: Output) -> Self {
-        Self { payment, label: "" }
+        Self { payment, label: "", invoice: "" }
     }
 }
 
@@ -85,6 +88,7 @@ pub struct Payout {
     wallet: Wallet,
     options: PayoutOptions,
     plan: Plan,
+    invoice_hash: Option<Hash>,
     outcomes: Outcomes,
 }
 
@@ -116,7 +120,9 @@ impl Payout {
         let name = options.name.clone().unwrap_or_default();
         let plan = Plan::new(name, (source, wallet.get_address()), rows, totals);
         let outcomes = Outcomes::new(&plan);
-        Ok(Self { client: client.clone(), wallet: wallet.clone(), options, plan, outcomes })
+        let invoice_hash = invoices::hash_invoices(rows, wallet);
+        let (client, wallet) = (client.clone(), wallet.clone());
+        Ok(Self { client, wallet, options, plan, invoice_hash, outcomes })
     }
 
     pub fn get_name(&self) -> &PayoutName {

@@ -205,6 +205,13 @@ impl Plan {
         build_guards(name.as_str(), self.sender, &self.digest, &self.guard_limits, first_id)
     }
 
+    /// They conflict with those of these payments under this name with another `invoice_hash`.
+    pub fn build_invoice_guards(&self, invoice_hash: &Hash) -> Vec<Guard> {
+        let name = self.name.as_str();
+        let first_id = TransferId(hash_parts("invoice-guard-id", name, &self.digest, 0));
+        build_guards(name, self.sender, invoice_hash, &self.guard_limits, first_id)
+    }
+
     /// They conflict with those of these payments and this `predecessor` under another name.
     pub fn build_digest_guards(
         &self,

@@ -26,6 +26,8 @@ pub struct PayoutRun<'a> {
     pub start_time_ms: Option<u64>,
     /// The number of rows that earlier runs have paid.
     pub paid_row_count: usize,
+    /// Whether rows are paid, and the chain does not record that these invoices were theirs.
+    pub has_unconfirmed_invoices: bool,
     payout: &'a Payout,
     /// An error only on a paused chain, whose receipts are readable although its balances are not.
     balances: Result<BTreeMap<TokenId, Amount>, ApiError>,
@@ -64,10 +66,12 @@ impl Payout {
             let message = "not every row of the payout is known to have settled";
             return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
+        let has_unconfirmed_invoices = !self.check_invoices().await?;
         self.outcomes.lock().iter_mut().for_each(|outcome| outcome.is_from_earlier_run = true);
         Ok(PayoutRun {
             start_time_ms,
             paid_row_count: row_count,
+            has_unconfirmed_invoices,
             payout: self,
             balances: Ok(BTreeMap::new()),
             position_guards: Vec::new(),
@@ -126,6 +130,7 @@ impl Payout {
             }
             self.look_up_credits().await;
         }
+        let has_confirmed_invoices = start_time_ms.is_none() || self.check_invoices().await?;
         self.outcomes
             .lock()
             .iter_mut()
@@ -156,6 +161,7 @@ impl Payout {
         Ok(PayoutRun {
             start_time_ms,
             paid_row_count,
+            has_unconfirmed_invoices: paid_row_count > 0 && !has_confirmed_invoices,
             payout: self,
             balances,
             position_guards,
@@ -431,6 +437,7 @@ impl PayoutRun<'_> {
                 let result = self.payout.replace_guards(&self.position_guards, held_token).await;
                 result.map_err(|error| error.into_unfinished("some of its rows are paid"))
             }
+            Ok(()) if self.paid_row_count == 0 => self.payout.record_invoices().await,
             result => result,
         }
     }

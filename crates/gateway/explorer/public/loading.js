@@ -221,15 +221,16 @@ function waitForEvent(type, signal, timeoutMs) {
  * @param {AbortSignal} signal
  * @param {() => Promise<{ nodes: Node[], intervalMs?: number }>} update Without `intervalMs`, the
  *   result is final.
+ * @param {string} [subject] What the date of a stale view applies to.
  */
-export function createLiveView(signal, update) {
+export function createLiveView(signal, update, subject = "The figures below") {
   const [notice, content] = [createElement("div", {}, createProgress()), createElement("div")];
   /** @type {number | undefined} */
   let updatedAtMs;
   /** @param {string} cause */
   function markStale(cause) {
     content.classList.add("stale");
-    const age = updatedAtMs ? ` The figures below are from ${formatTime(updatedAtMs)}.` : "";
+    const age = updatedAtMs ? ` ${subject} are from ${formatTime(updatedAtMs)}.` : "";
     patchChildren(notice, [createAlert(`Not live: ${cause}.${age}`)]);
   }
   async function updateOnce() {

@@ -50,18 +50,26 @@ export function createStateBadge(chain) {
 /**
  * @param {AbortSignal} signal
  * @param {(chains: Chain[], summary: Summary) => Node[]} render
+ * @param {string} [subject]
  */
-export function createSummaryView(signal, render) {
-  return createLiveView(signal, async () => {
-    const summary = await fetchSummary(signal);
-    if (summary.sequence !== latestCheckpoint.sequence) {
-      latestCheckpoint = { sequence: summary.sequence, seenAtMs: performance.now() };
-      recordThroughput(summary);
-    } else if (performance.now() - latestCheckpoint.seenAtMs > MAX_CHECKPOINT_AGE_MS) {
-      throw new Error(`the aggregator has signed no checkpoint after number ${summary.sequence}`);
-    }
-    return { nodes: render(summary.chains.map(readChain), summary), intervalMs: POLL_INTERVAL_MS };
-  });
+export function createSummaryView(signal, render, subject) {
+  return createLiveView(
+    signal,
+    async () => {
+      const summary = await fetchSummary(signal);
+      if (summary.sequence !== latestCheckpoint.sequence) {
+        latestCheckpoint = { sequence: summary.sequence, seenAtMs: performance.now() };
+        recordThroughput(summary);
+      } else if (performance.now() - latestCheckpoint.seenAtMs > MAX_CHECKPOINT_AGE_MS) {
+        throw new Error(`the aggregator has signed no checkpoint after number ${summary.sequence}`);
+      }
+      return {
+        nodes: render(summary.chains.map(readChain), summary),
+        intervalMs: POLL_INTERVAL_MS,
+      };
+    },
+    subject,
+  );
 }
 
 /**
@@ -70,12 +78,16 @@ export function createSummaryView(signal, render) {
  * @param {(chain: number) => boolean} isSelected
  */
 export function createProblemView(signal, isSelected) {
-  const view = createSummaryView(signal, (chains) =>
-    chains
-      .filter(({ id, severity }) => isSelected(id) && severity !== "good")
-      .map(({ id, state, cause }) =>
-        createWarning(createChainLink(id), ` is not healthy (${state}): ${cause}.`),
-      ),
+  const view = createSummaryView(
+    signal,
+    (chains) =>
+      chains
+        .filter(({ id, severity }) => isSelected(id) && severity !== "good")
+        .map(({ id, state, cause }) =>
+          createWarning(createChainLink(id), ` is not healthy (${state}): ${cause}.`),
+        ),
+    // The page's other contents have their own dates.
+    "The checks of the chains' health",
   );
   view.className = "supplement";
   return view;

@@ -32,6 +32,15 @@ const NOT_FOUND_ADVICE =
 export const SELF_TRANSFER_NOTE =
   "A transfer from a wallet to itself on one chain changes no balance. A payout starts with a few of them, as markers that prevent paying it twice.";
 
+/** With these, the destination may have credited the transfer although its stage does not say so. */
+const UNKNOWN_STAGE_WAITS = [
+  "WAITING_FOR_CLOSED_DESTINATION",
+  "WAITING_FOR_EXTERNAL_DESTINATION",
+  "WAITING_FOR_UNANSWERED_DESTINATION",
+];
+export const UNKNOWN_OUTCOME_ADVICE =
+  "Ask the recipient or the destination's operator before you pay again.";
+
 /** In their order. A local operation has only the first two. */
 const STAGES = new Map([
   ["STAGE_COMMITTED", "Committed on the source"],
@@ -104,13 +113,16 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source,
     ];
   }
   const reachedIndex = [...STAGES.keys()].indexOf(stage);
+  const isUnknown = UNKNOWN_STAGE_WAITS.includes(waitingFor);
   const steps = [...STAGES.values()].slice(0, isLocal ? 2 : undefined).map((name, index) => {
     const [severity, state] =
       index <= reachedIndex
         ? ["good", "Done"]
-        : index === reachedIndex + 1
-          ? ["warning", "Next"]
-          : ["", "Later"];
+        : isUnknown
+          ? ["", "Unknown"]
+          : index === reachedIndex + 1
+            ? ["warning", "Next"]
+            : ["", "Later"];
     return createElement("li", { class: severity }, createElement("small", {}, state), name);
   });
   const verdict = stage === "STAGE_SETTLED" ? "Settled" : describeWait(waitingFor);
@@ -121,6 +133,7 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source,
     createElement("ol", { class: "steps" }, ...steps),
     createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight), time),
   );
+  if (isUnknown) summary.append(createNote(`It may have settled. ${UNKNOWN_OUTCOME_ADVICE}`));
   if (isLocal) summary.append(createNote("This operation stays on its chain."));
   return [summary];
 }

@@ -17,7 +17,7 @@ import { formatCount, formatTime } from "./format.js";
 import { createPagedView } from "./loading.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
-import { describeWait, SELF_TRANSFER_NOTE } from "./transfer.js";
+import { describeWait, SELF_TRANSFER_NOTE, UNKNOWN_OUTCOME_ADVICE } from "./transfer.js";
 import { createValidatedView } from "./validation.js";
 
 const PAGE_SIZE = 25;
@@ -27,8 +27,7 @@ const UNKNOWN_OUTCOME_WAITS = [
   "WAITING_FOR_CLOSED_DESTINATION",
   "WAITING_FOR_EXTERNAL_DESTINATION",
 ];
-const UNKNOWN_OUTCOME_NOTE =
-  "These may have settled. Ask the recipient or the destination's operator before you pay again.";
+const UNKNOWN_OUTCOME_NOTE = `These may have settled. ${UNKNOWN_OUTCOME_ADVICE}`;
 const HISTORY_NOTE =
   "The history has only certified transfers. A payment that the chain has committed, even while paused, is missing here until it is certified, so do not pay again. Search for its id instead.";
 
@@ -47,7 +46,9 @@ function createBalanceView(account, signal) {
       const page = await callApi("ListBalances", request, signal);
       const items = page.balances ?? [];
       await loadListings(items, signal);
-      asOf = `At certified height ${formatCount(BigInt(page.height))}.`;
+      // The first page is the oldest.
+      if (pageToken === "")
+        asOf = `Read at ${formatTime(Date.now())}, at certified height ${formatCount(BigInt(page.height))}.`;
       return { ...page, items };
     },
     render(balances) {

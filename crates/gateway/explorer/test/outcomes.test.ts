@@ -116,7 +116,23 @@ test("a stopped destination hides only its own outputs' status", async (context)
   const rows = findSection(page, "Outputs").getByRole("row");
   await waitForText(rows.filter({ hasText: "on chain 1" }), "Settled");
   await waitForText(rows.filter({ hasText: "on chain 2" }), "may have credited it");
-  await waitForText(findSection(page, "Status"), "may have credited it");
+  const status = findSection(page, "Status");
+  await waitForText(status, "may have credited it");
+  await waitForText(status, "before you pay again");
+  const states = await status.locator(".steps small").allTextContents();
+  assert.deepEqual(states, ["Done", "Done", "Unknown", "Unknown"]);
+});
+
+test("an outage does not date a wallet's balances to its start", async (context) => {
+  const page = await openPage(context);
+  const summary = page.waitForResponse("**/summary.json");
+  await page.goto(`${devnet.explorerUrl}#/wallet/${alice.address}?chain=0`);
+  await waitForText(findSection(page, "Balances"), /^Read at .*, at certified height/);
+  await summary;
+  await page.waitForResponse("**/summary.json");
+  await page.route("**/summary.json", (route) => route.abort());
+  await waitForText(page.getByRole("alert"), /^Not live: .* The checks of the chains' health are/);
+  assert.equal(await page.getByText("The figures below").count(), 0);
 });
 
 test("a search without the aggregator shows what it has, and then completes", async (context) => {

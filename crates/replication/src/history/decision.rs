@@ -1,8 +1,8 @@
 //! Decides from the reports of all three replicas in which history one of them may run. No IO.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::encode;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::History;
 use crate::types::{LogId, PerReplica};
@@ -238,9 +238,9 @@ pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> 
     if !can_merge {
         return Decision::Stop { has_peer_quorum: false };
     }
-    // Replicas that decide from the same reports create the same history.
+    // Replicas that decide from the same reports create the same history, whatever their builds.
     let versions = reports.each_ref().map(|report| report.state.version);
-    let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((versions, latest.last_log_id));
+    let id = xxh3_64(&encode(&(versions, latest.last_log_id)));
     let history = latest.get_history().create_branch(id, latest.last_log_id);
     let proposal = reports
         .iter()

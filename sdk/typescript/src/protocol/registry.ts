@@ -101,6 +101,11 @@ export class Registry {
     return this.#retiredPeriods.length > 0;
   }
 
+  isUnderFirstAggregatorKey(sequence: bigint): boolean {
+    const [, second] = [...this.#retiredPeriods, this.#currentPeriod];
+    return second === undefined || sequence < second.firstSequence;
+  }
+
   /** Counts the operator's retired keys. */
   get operatorKeyIndex(): number {
     return this.#operatorKeyIndex;

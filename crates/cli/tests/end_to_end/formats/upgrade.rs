@@ -228,6 +228,26 @@ async fn released_backups_restore_a_whole_chain_and_an_aggregator_replica() {
     }
 }
 
+#[test]
+fn a_devnet_starts_with_a_backup_from_before_its_upgrade() {
+    let (directory, deployment, ports) =
+        unpack_network(&get_repository_root().join("fixtures/0.2.0"));
+    let run_devnet = |command: &str| run(directory.path(), &format!("{command} --devnet . --json"));
+    let node = list_replicas(GroupId::Chain(ChainId(1))).next().unwrap();
+    drop(ports);
+    let start = || run_devnet("devnet up");
+    let upgraded = (start(), run_devnet("operator resume-chain 1"), run_devnet("devnet down"));
+    fs::remove_dir_all(deployment.get_data_directory(node)).unwrap();
+    let restore = format!("restore chain-1.backup --config nodes/{node}/node.toml");
+    run(directory.path(), &restore).expect_text();
+    let restarted = (start(), run_devnet("devnet down"));
+    for outcome in [upgraded.0, upgraded.1, upgraded.2, restarted.0, restarted.1] {
+        outcome.expect_json();
+    }
+    let log = fs::read_to_string(deployment.get_log_path(node)).unwrap();
+    assert!(log.contains("copies its peers' data") && !log.contains("recovery"), "{log}");
+}
+
 /// Expected failure. Delete `should_panic` with the fix.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "an operation that release 0.1.0 refused has executed")]

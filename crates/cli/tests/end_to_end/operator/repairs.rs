@@ -208,6 +208,13 @@ async fn a_replica_with_only_its_rotated_key_is_backed_up_restored_and_started()
     hosts.run(&format!("backup --config {config} --output-file chain.backup")).expect_json();
     hosts.stop_host(host);
     fs::remove_dir_all(hosts.get_path(&format!("{host}/data/{node}"))).unwrap();
+    for (option, cause) in [
+        (String::new(), "pass --state-directory"),
+        (format!(" --state-directory {host}/data"), "is a supervisor's directory"),
+    ] {
+        let outcome = hosts.run(&format!("restore chain.backup --config {config}{option}"));
+        outcome.expect_error(2, "INVALID_ARGUMENT", cause);
+    }
     hosts
         .run(&format!(
             "restore chain.backup --config {config} --state-directory {host}/data/{node}"
