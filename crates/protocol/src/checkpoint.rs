@@ -180,9 +180,14 @@ impl CheckpointInclusion {
         registry: &Registry,
         cache: &CheckpointCache,
     ) -> Result<(), CertificateError> {
-        let leaf = (self.leaf_index.into(), hash_checkpoint_leaf(header_hash, self.is_over_quota));
-        self.checkpoint.checkpoint.verify_headers(&[leaf], &self.proof)?;
+        self.verify_proof(header_hash)?;
         self.checkpoint.verify(&self.retirement_proof, registry, cache)
+    }
+
+    /// Checks that the checkpoint includes the header, but not who signed the checkpoint.
+    pub fn verify_proof(&self, header_hash: &Hash) -> Result<(), CertificateError> {
+        let leaf = (self.leaf_index.into(), hash_checkpoint_leaf(header_hash, self.is_over_quota));
+        self.checkpoint.checkpoint.verify_headers(&[leaf], &self.proof)
     }
 
     pub fn get_checkpoint(&self) -> &Checkpoint {
