@@ -18,6 +18,8 @@ pub const MIN_EPOCH_BYTES: usize = 1 << 20;
 pub const MAX_EPOCH_BYTES: usize = 6 << 20;
 
 const IS_COMPRESSED: &str = "a checksummed command has the format in which it was proposed";
+/// Starts a [`Command::Rows`] in the log: a length that no compressed command has, and the variant's tag.
+const ROWS_PREFIX: [u8; 5] = [0, 0, 0, 0, 11];
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Command {
@@ -25,6 +27,7 @@ pub enum Command {
     Epoch(EpochEntry),
     /// A no-op unless its version follows the current one.
     SetPolicy(VersionedPolicy),
+    /// An epoch as releases 0.2.0 and 0.3.0 proposed it.
     SealedEpoch(SealedEpoch),
     Abandon(Abandonment),
     Rewind(Rewind),
@@ -37,16 +40,37 @@ pub enum Command {
     Replay(Replay),
     /// The chain has no epoch of the history whose loss was accepted in that version.
     RecordLoss(RegistryVersion),
+    /// An epoch as a [`super::RowEntry`].
+    Rows(Bytes),
 }
 
 impl Command {
-    /// Returns the form in the Raft log: the length of the Borsh encoding, and its LZ4 block.
+    /// Returns the form in the Raft log: the length of the Borsh encoding, and its LZ4 block. Rows are
+    /// not compressed, so that replicas read them in place.
     pub fn compress(&self) -> Bytes {
-        compress_prepend_size(&encode(self)).into()
+        match self {
+            Self::Rows(rows) => Self::build_rows(|bytes| bytes.extend_from_slice(rows)),
+            _ => compress_prepend_size(&encode(self)).into(),
+        }
     }
 
     pub fn decompress(compressed: &[u8]) -> Self {
-        decode_value(&decompress_size_prepended(compressed).expect(IS_COMPRESSED))
+        match Self::borrow_rows(compressed) {
+            Some(rows) => Self::Rows(Bytes::copy_from_slice(rows)),
+            None => decode_value(&decompress_size_prepended(compressed).expect(IS_COMPRESSED)),
+        }
+    }
+
+    /// [`Self::compress`] for the rows that `append_rows` writes, without a copy.
+    pub fn build_rows(append_rows: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+        let mut bytes = ROWS_PREFIX.to_vec();
+        append_rows(&mut bytes);
+        bytes.into()
+    }
+
+    /// [`Self::decompress`] without a copy. Returns `None` for any other command than rows.
+    pub fn borrow_rows(command: &[u8]) -> Option<&[u8]> {
+        command.strip_prefix(&ROWS_PREFIX)
     }
 }
 
@@ -55,7 +79,7 @@ impl Command {
 pub struct RunId(pub u64);
 
 /// The consecutive epochs of one sequencer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SequencerRun {
     pub id: RunId,
     /// Of the header on which its first epoch builds.

@@ -6,17 +6,16 @@ use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimMode, ClaimReceipt, EpochHeader, EpochRecord,
     EpochTransfers, ExecutedEpoch, Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt,
-    Position, SignedOperation, TransferKind, Witness, encode,
+    Position, SignedOperation, TransferKind, Witness,
 };
-use bytes::Bytes;
 
+use super::EncodedWitness;
 use super::tables::decode_value;
 
 #[derive(Debug)]
 pub struct Epoch {
     pub executed: Arc<ExecutedEpoch>,
-    /// The encoded witness.
-    pub witness: Bytes,
+    pub witness: EncodedWitness,
     /// The lowest sequence among the checkpoints of its claims.
     pub first_claimed_sequence: Option<u64>,
     /// Without its withdrawals and token operations, which are in the witness.
@@ -27,26 +26,38 @@ pub struct Epoch {
 
 impl Epoch {
     pub fn new(record: &EpochRecord, executed: ExecutedEpoch, batch: LedgerBatch) -> Self {
-        Self::from_parts(&record.witness, &record.operations, Arc::new(executed), batch)
+        Self::from_record(record.witness.clone(), &record.operations, executed, batch)
     }
 
-    pub fn from_parts(
-        witness: &Witness,
+    fn from_record(
+        witness: Witness,
         operations: &[SignedOperation],
-        executed: Arc<ExecutedEpoch>,
+        executed: ExecutedEpoch,
         batch: LedgerBatch,
     ) -> Self {
         let mut output_offsets = vec![0];
         for (index, signed) in operations.iter().enumerate() {
             output_offsets.push(output_offsets[index] + signed.operation.get_outputs().len());
         }
+        let epoch = Self::from_parts(Arc::new(witness), output_offsets, Arc::new(executed), batch);
+        // Caches count the encoding's bytes, which are fewer.
+        epoch.witness.encode_now();
+        epoch
+    }
+
+    pub(crate) fn from_parts(
+        witness: Arc<Witness>,
+        output_offsets: Vec<usize>,
+        executed: Arc<ExecutedEpoch>,
+        batch: LedgerBatch,
+    ) -> Self {
         let batch = LedgerBatch { withdrawals: Vec::new(), token_operations: Vec::new(), ..batch };
         let claims = witness.input.claims.iter();
         let first_claimed_sequence =
             claims.map(|claims| claims.checkpoint.checkpoint.sequence).min();
         Self {
             executed,
-            witness: encode(witness).into(),
+            witness: EncodedWitness::new(witness),
             first_claimed_sequence,
             batch,
             output_offsets,
@@ -55,9 +66,9 @@ impl Epoch {
 
     /// Rebuilds an epoch from its archived `EpochRecord`.
     pub fn from_archive(record: &[u8]) -> Self {
-        let record = decode_value::<EpochRecord>(record);
-        let executed = record.witness.execute().expect("an archived witness executes");
-        Self::new(&record, executed, LedgerBatch::new(&record.operations))
+        let EpochRecord { witness, operations } = decode_value(record);
+        let executed = witness.execute().expect("an archived witness executes");
+        Self::from_record(witness, &operations, executed, LedgerBatch::new(&operations))
     }
 
     pub fn get_header(&self) -> &EpochHeader {

@@ -15,10 +15,10 @@ use super::tables::{BALANCES, SUPPLIES};
 
 /// The new value of each balance and supply that an epoch changes, in key order. With them a replica
 /// applies the epoch without reading its ledger.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerChanges {
-    balances: Vec<((Address, TokenId), Amount)>,
-    supplies: Vec<(u32, TokenSupply)>,
+    pub(crate) balances: Vec<((Address, TokenId), Amount)>,
+    pub(crate) supplies: Vec<(u32, TokenSupply)>,
 }
 
 impl LedgerChanges {

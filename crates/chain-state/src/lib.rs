@@ -4,6 +4,7 @@ mod archived_epoch;
 mod balance_cache;
 mod cache_limit;
 mod command_part;
+mod encoded_witness;
 mod entry;
 mod epoch;
 mod epoch_reader;
@@ -12,16 +13,20 @@ mod history;
 mod ledger;
 mod machine;
 pub mod operation_index;
+mod operation_summary;
 mod prepared_epoch;
 mod refusal;
+mod rows;
 mod snapshot;
 pub mod tables;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod wallet_index;
+mod zero_runs;
 
 pub use archived_epoch::ArchivedEpoch;
 pub use balance_cache::BalanceCache;
+pub use encoded_witness::EncodedWitness;
 pub use entry::{
     Command, EpochEntry, MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, RunId, SealedEpoch, SequencerRun,
 };
@@ -35,6 +40,7 @@ pub use prepared_epoch::{PreparedEpoch, PreparedEpochs};
 pub use refusal::{
     Refusal, RefusalChanges, compute_refusal_bucket, list_refusals, list_revived_refusals,
 };
+pub use rows::{RowEntry, RowError};
 pub use snapshot::ChainSnapshot;
 pub use wallet_index::{EntryLocation, WalletIndex};
 

@@ -1,37 +1,29 @@
 //! The chain's state machine: applies each committed entry to the ledger, maps, indexes and archive.
 
 mod abandonment;
+mod epochs;
 mod lost_history;
 pub(super) mod rewind;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem::take;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, BalanceTree, Certificate, ChainGenesis, ChainId, ChainState, CheckpointClaims,
-    CheckpointInclusion, EpochHeader, EpochInput, Exit, Gap, Hash, Height, Ledger, LedgerBatch,
-    LedgerState, NullifierSet, Position, SignedOperation, TokenId, VersionedPolicy, Witness,
-    encode,
+    Address, Amount, BalanceTree, ChainGenesis, ChainId, ChainState, EpochHeader, Gap, Hash,
+    Height, Ledger, LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, encode,
 };
 use buttonwood_replication::StateMachine;
-use buttonwood_runtime::{join_computations, map_computations, report_epoch_size};
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
 pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Replay, Rewind, check_backup_holds_header};
-use super::archived_epoch::EncodedOperations;
 use super::history::{self, Compactor, HistoryForm};
-use super::operation_index::{has_table_operations, index_operations_beside};
-use super::prepared_epoch::DerivedOperations;
-use super::tables::{self, ClaimRun, ItemLocation, StoredNodes};
-use super::{
-    Command, DraftLedger, Epoch, EpochEntry, PreparedEpochs, RunId, SealedEpoch, SequencerRun,
-    WalletIndex,
-};
+use super::operation_index::has_table_operations;
+use super::tables::{self, StoredNodes};
+use super::{Command, DraftLedger, Epoch, PreparedEpochs, RunId, SequencerRun, WalletIndex};
 
 /// A Merkle map with more nodes than this in memory drops its idle ones at the next flush. A node
 /// takes about 150 bytes, and each unclaimed exit adds two to the nullifier set on every replica.
@@ -39,15 +31,6 @@ const MAX_LOADED_MAP_NODES: usize = 1 << 10;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 /// The time to index, hash and encode one operation.
 pub(super) const OPERATION_COST: Duration = Duration::from_micros(3);
-const OPERATIONS_PER_HASHING_TASK: usize = 2_048;
-
-fn hash_operations(operations: &[SignedOperation]) -> LedgerBatch {
-    let chunks = Vec::from_iter(operations.chunks(OPERATIONS_PER_HASHING_TASK));
-    let hashes = map_computations(OPERATION_COST * operations.len() as u32, chunks, |chunk| {
-        Vec::from_iter(chunk.iter().map(SignedOperation::compute_hashes))
-    });
-    LedgerBatch::from_hashes(operations, &hashes.concat())
-}
 
 pub struct ChainMachine {
     state: ChainState,
@@ -192,14 +175,6 @@ impl ChainMachine {
         epochs
     }
 
-    fn is_next_epoch(&self, sealed: &SealedEpoch) -> bool {
-        let header = self.get_header();
-        self.is_tip_of_run(SequencerRun { id: sealed.run, base_hash: sealed.entry.parent_hash })
-            && sealed.height == header.height.next()
-            && sealed.stored_height.0
-                == header.stored_height.0 + sealed.entry.inclusions.len() as u64
-    }
-
     /// Returns the first open gap of `source` that ends after `position`.
     pub fn find_gap(&mut self, store: &Store, source: ChainId, position: Position) -> Gap {
         let gap = self.state.nullifiers.find_gap(source, position, &StoredNodes(store));
@@ -210,125 +185,6 @@ impl ChainMachine {
     pub fn open_ledger<S: LedgerState>(&self, state: S) -> Ledger<S> {
         Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
     }
-
-    fn apply_sealed_epoch(
-        &mut self,
-        store: &mut Store,
-        sealed: SealedEpoch,
-        derived: Option<DerivedOperations>,
-    ) -> Option<Arc<Epoch>> {
-        self.is_next_epoch(&sealed).then(|| {
-            sealed.refusals.write_to(store);
-            let form = if sealed.skips_block { HistoryForm::Packed } else { HistoryForm::Compact };
-            let epoch = self.apply_entry(store, sealed.entry, derived, form);
-            self.last_run = Some((sealed.run, self.header_hash));
-            epoch
-        })
-    }
-
-    fn apply_entry(
-        &mut self,
-        store: &mut Store,
-        mut entry: EpochEntry,
-        derived: Option<DerivedOperations>,
-        form: HistoryForm,
-    ) -> Arc<Epoch> {
-        let stored_height =
-            Height(self.get_header().stored_height.0 + entry.inclusions.len() as u64);
-        for inclusion in take(&mut entry.inclusions) {
-            self.store_certificate(store, inclusion);
-        }
-        self.delivery_cursors.extend(take(&mut entry.delivery_cursors));
-
-        let (claims, height) = (take(&mut entry.claims), self.get_header().height.next());
-        let sources = claims.iter().flat_map(|claims| &claims.sources);
-        let item_count = entry.operations.len() + sources.map(|it| it.exits.len()).sum::<usize>();
-        report_epoch_size(item_count);
-        let cost = OPERATION_COST * item_count as u32;
-        let build_epoch = |store: &mut Store| {
-            entry.ledger_changes.write_beside(store, cost, |store| {
-                self.build_epoch(store, &entry, (claims, stored_height), derived, form, cost)
-            })
-        };
-        let epoch = index_operations_beside(
-            store,
-            &entry.operations,
-            (height, entry.timestamp_ms),
-            build_epoch,
-        );
-        self.unstored_epochs.push_back(epoch.clone());
-        epoch
-    }
-
-    /// Executes and stores `entry` with its `claims`, apart from its transfer ids and ledger changes.
-    /// If its `cost` is high, whatever needs no store runs beside the writes.
-    fn build_epoch(
-        &mut self,
-        store: &mut Store,
-        entry: &EpochEntry,
-        (claims, stored_height): (Vec<CheckpointClaims>, Height),
-        derived: Option<DerivedOperations>,
-        form: HistoryForm,
-        cost: Duration,
-    ) -> Arc<Epoch> {
-        let operations = &entry.operations;
-        let (mut batch, encoded_operations) = derived.unwrap_or_else(|| {
-            let encode_operations = || EncodedOperations::new(operations);
-            join_computations(cost, || hash_operations(operations), encode_operations)
-        });
-        let input = EpochInput {
-            timestamp_ms: entry.timestamp_ms,
-            registry_version: entry.registry_version,
-            stored_height,
-            ledger_hash: batch.compute_ledger_hash(),
-            claims,
-            token_operations: take(&mut batch.token_operations),
-            withdrawals: take(&mut batch.withdrawals),
-        };
-        let execution = self.state.execute(&input, &StoredNodes(store));
-        let (executed, previous) = execution.expect("a sequencer commits only valid epochs");
-        let executed = Arc::new(executed);
-        self.header_hash = executed.header.compute_hash();
-        let write_indexes = || {
-            self.index_credits(store, &executed.credits);
-            Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, operations);
-        };
-        let encode_epoch = || {
-            let witness = Witness::new(previous, input);
-            let epoch = Epoch::from_parts(&witness, operations, executed.clone(), batch);
-            (history::encode_epoch(&epoch, &witness, encoded_operations, form), epoch)
-        };
-        let ((), (encoded, epoch)) = join_computations(cost, write_indexes, encode_epoch);
-        history::append_epoch(store, &epoch, &encoded, form);
-        Arc::new(epoch)
-    }
-
-    fn store_certificate(&mut self, store: &mut Store, inclusion: CheckpointInclusion) {
-        let epoch = self.unstored_epochs.pop_front().expect("only committed epochs are certified");
-        let header = epoch.get_header().clone();
-        let height = header.height;
-        if !inclusion.is_over_quota {
-            for (destination, position) in epoch.list_deliveries() {
-                tables::PACKED_DELIVERY_EPOCHS.insert_row(store, destination, position, &height);
-            }
-        }
-        history::append_certificate(
-            store,
-            &mut self.compactor,
-            &epoch,
-            Certificate { header, inclusion },
-        );
-    }
-
-    fn index_credits(&self, store: &mut Store, credits: &[Exit]) {
-        let mut first_credit = ItemLocation { height: self.get_header().height, index: 0 };
-        for run in tables::split_claim_runs(credits) {
-            let (first, last) = (&run[0], &run[run.len() - 1]);
-            let value = ClaimRun { first_position: first.position, first_credit };
-            tables::PACKED_CLAIM_RUNS.insert_row(store, last.source, last.position, &value);
-            first_credit.index += run.len() as u32;
-        }
-    }
 }
 
 impl StateMachine for ChainMachine {
@@ -337,21 +193,25 @@ impl StateMachine for ChainMachine {
 
     /// Every command that adds or discards an epoch.
     fn is_irrevocable(command: &[u8]) -> bool {
-        !matches!(
-            Command::decompress(command),
-            Command::SetPolicy(_) | Command::Migrate(_) | Command::RecordLoss(_)
-        )
+        Command::borrow_rows(command).is_some()
+            || !matches!(
+                Command::decompress(command),
+                Command::SetPolicy(_) | Command::Migrate(_) | Command::RecordLoss(_)
+            )
     }
 
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output {
-        let prepared = self.prepared_epochs.upgrade().and_then(|epochs| epochs.take_epoch(command));
-        let (decoded, derived) = prepared.unzip();
-        match decoded.unwrap_or_else(|| Command::decompress(command)) {
+        if let Some(rows) = Command::borrow_rows(command) {
+            let prepared = self.prepared_epochs.upgrade().and_then(|it| it.take_epoch(command));
+            return self.apply_rows(store, rows, prepared);
+        }
+        match Command::decompress(command) {
+            Command::Rows(rows) => self.apply_rows(store, &rows, None),
             Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
-                .then(|| self.apply_entry(store, entry, None, HistoryForm::Whole)),
-            Command::SealedEpoch(sealed) => self.apply_sealed_epoch(store, sealed, derived),
+                .then(|| self.apply_entry(store, entry, HistoryForm::Whole)),
+            Command::SealedEpoch(sealed) => self.apply_sealed_epoch(store, sealed),
             Command::TimedEpoch(sealed, sealed_at_ms) => {
-                let epoch = self.apply_sealed_epoch(store, sealed, derived)?;
+                let epoch = self.apply_sealed_epoch(store, sealed)?;
                 tables::SEAL_TIMES.put(store, &epoch.get_header().height, &sealed_at_ms);
                 Some(epoch)
             }

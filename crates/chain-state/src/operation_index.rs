@@ -3,7 +3,7 @@
 //! The store's id index has every operation but those that release 0.1.0 executed, which stay in the
 //! table [`OPERATIONS`].
 
-use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
+use buttonwood_protocol::{Address, Height, TransferId};
 use buttonwood_storage::{
     IdMatch, LOCATION_INDEX_BITS, SenderQuery, StorageError, Store, StoreView, UnflushedId,
     decode_value,
@@ -23,18 +23,17 @@ fn decode_location(number: u64) -> ItemLocation {
     ItemLocation { height: Height(number >> LOCATION_INDEX_BITS), index }
 }
 
-/// Indexes the `operations` of the epoch at `height`, while `work` makes the epoch's other changes.
+/// Indexes the `keys` of the operations at `height`, while `work` makes the epoch's other changes.
 pub fn index_operations_beside<T>(
     store: &mut Store,
-    operations: &[SignedOperation],
+    keys: &[OperationKey],
     (height, timestamp_ms): (Height, u64),
     work: impl FnOnce(&mut Store) -> T,
 ) -> T {
-    let ids = operations.iter().enumerate().map(|(index, signed)| {
-        let location = encode_location(height, index as u32);
-        (signed.compute_sender(), signed.operation.transfer_id, location)
+    let ids = keys.iter().enumerate().map(|(index, &(sender, transfer_id))| {
+        (sender, transfer_id, encode_location(height, index as u32))
     });
-    let cost = OPERATION_COST * operations.len() as u32;
+    let cost = OPERATION_COST * keys.len() as u32;
     store.insert_transfer_ids_beside(ids, timestamp_ms, cost, work)
 }
 

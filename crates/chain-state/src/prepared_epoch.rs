@@ -1,14 +1,12 @@
-//! Lets a leader apply its own entry without decompressing, decoding and hashing it again.
+//! Turns a sealed epoch into its command, and lets the leader apply that without decoding it again.
 
 use std::collections::VecDeque;
 
-use buttonwood_protocol::{LedgerBatch, OperationHashes};
-use buttonwood_runtime::join_computations;
+use buttonwood_protocol::{ChainId, OperationHashes};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::archived_epoch::EncodedOperations;
-use super::machine::OPERATION_COST;
+use super::rows::{DecodedEntry, RowEntry, encode_entry};
 use super::{Command, SealedEpoch};
 
 /// About 100 operations, which take under a millisecond to apply.
@@ -16,14 +14,10 @@ const MAX_SMALL_COMMAND_BYTES: usize = 16 << 10;
 /// Up to this lag, an epoch's timestamp serves as its seal time, which saves a table row.
 const MAX_TIMESTAMP_LAG_MS: u64 = 100;
 
-/// What applying derives from an entry's operations alone.
-pub(super) type DerivedOperations = (LedgerBatch, EncodedOperations);
-
-/// Each field is a function of `compressed`, so a replica without it gets the same state.
+/// `decoded` is derived from `command` alone, so a replica without it gets the same state.
 pub struct PreparedEpoch {
-    compressed: Bytes,
-    command: Command,
-    derived: DerivedOperations,
+    command: Bytes,
+    decoded: DecodedEntry,
 }
 
 /// A sequencer's proposals that are not applied yet, in order.
@@ -31,48 +25,47 @@ pub struct PreparedEpoch {
 pub struct PreparedEpochs(Mutex<VecDeque<PreparedEpoch>>);
 
 impl PreparedEpoch {
-    /// `hashes` are those of the entry's operations.
-    pub fn new(sealed: SealedEpoch, sealed_at_ms: Option<u64>, hashes: &[OperationHashes]) -> Self {
-        let command = match sealed_at_ms {
-            Some(time_ms)
-                if time_ms > sealed.entry.timestamp_ms.saturating_add(MAX_TIMESTAMP_LAG_MS) =>
-            {
-                Command::TimedEpoch(sealed, time_ms)
-            }
-            _ => Command::SealedEpoch(sealed),
-        };
-        let (Command::SealedEpoch(sealed) | Command::TimedEpoch(sealed, _)) = &command else {
-            unreachable!()
-        };
-        let entry = &sealed.entry;
-        let derive = || {
-            (
-                LedgerBatch::from_hashes(&entry.operations, hashes),
-                EncodedOperations::new(&entry.operations),
-            )
-        };
-        let cost = OPERATION_COST * hashes.len() as u32;
-        let (compressed, derived) = join_computations(cost, || command.compress(), derive);
-        Self { compressed, command, derived }
+    /// `hashes` are those with which the entry's operations were verified and executed.
+    ///
+    /// # Panics
+    /// If the rows give other hashes. Every replica would apply them, and no checker sees a signature.
+    pub fn new(
+        chain: ChainId,
+        sealed: SealedEpoch,
+        sealed_at_ms: Option<u64>,
+        hashes: &[OperationHashes],
+    ) -> Self {
+        let max_implied_time_ms = sealed.entry.timestamp_ms.saturating_add(MAX_TIMESTAMP_LAG_MS);
+        let sealed_at_ms = sealed_at_ms.filter(|time_ms| *time_ms > max_implied_time_ms);
+        let command =
+            Command::build_rows(|bytes| encode_entry(chain, sealed, sealed_at_ms, hashes, bytes));
+        let rows = Command::borrow_rows(&command).expect("the command holds rows");
+        let decoded = RowEntry::open(rows).and_then(|entry| entry.decode_rows());
+        let decoded = decoded.expect("the encoder writes valid rows");
+        let verified_hashes = hashes.iter().map(|hashes| &hashes.content_hash);
+        assert!(
+            decoded.items.batch.content_hashes.iter().eq(verified_hashes),
+            "the rows do not hold the operations whose signatures were verified"
+        );
+        Self { command, decoded }
     }
 }
 
 impl PreparedEpochs {
     /// Returns the command to propose.
     pub fn add_epoch(&self, epoch: PreparedEpoch) -> Bytes {
-        let compressed = epoch.compressed.clone();
+        let command = epoch.command.clone();
         self.0.lock().push_back(epoch);
-        compressed
+        command
     }
 
-    /// Returns whether `compressed` is the next proposal, and within [`MAX_SMALL_COMMAND_BYTES`].
-    pub(super) fn is_next_and_small(&self, compressed: &[u8]) -> bool {
-        compressed.len() <= MAX_SMALL_COMMAND_BYTES
-            && self.0.lock().front().is_some_and(|epoch| epoch.compressed == compressed)
+    /// Returns whether `command` is the next proposal, and within [`MAX_SMALL_COMMAND_BYTES`].
+    pub(super) fn is_next_and_small(&self, command: &[u8]) -> bool {
+        command.len() <= MAX_SMALL_COMMAND_BYTES
+            && self.0.lock().front().is_some_and(|epoch| epoch.command == command)
     }
 
-    pub(super) fn take_epoch(&self, compressed: &[u8]) -> Option<(Command, DerivedOperations)> {
-        let epoch = self.0.lock().pop_front_if(|epoch| epoch.compressed == compressed)?;
-        Some((epoch.command, epoch.derived))
+    pub(super) fn take_epoch(&self, command: &[u8]) -> Option<DecodedEntry> {
+        Some(self.0.lock().pop_front_if(|epoch| epoch.command == command)?.decoded)
     }
 }

@@ -3,15 +3,14 @@
 use std::ops::Range;
 
 use buttonwood_messages::listing::{EntryId, EntryKind};
-use buttonwood_protocol::{
-    Action, Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, SignedOperation,
-};
+use buttonwood_protocol::{Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height};
 use buttonwood_storage::{
     Direction, PostingIndex, PostingMatches, PostingQuery, PostingStorage, StorageError, Store,
     StoreView,
 };
 
 use super::history::HistoryForm;
+use super::operation_summary::{LocalPayment, OperationSummary};
 use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
 
 /// From its highest bits, an entry id is a height, a section, an index and whether it is a mint.
@@ -90,7 +89,7 @@ impl WalletIndex {
         store: &mut Store,
         form: HistoryForm,
         epoch: &ExecutedEpoch,
-        operations: &[SignedOperation],
+        operations: &OperationSummary,
     ) {
         let storage = match form {
             HistoryForm::Whole => PostingStorage::Tables,
@@ -102,14 +101,10 @@ impl WalletIndex {
             let id = build_id(EntryKind::Received, index);
             self.entries.add_item(store, storage, id, &[&payment.recipient.0]);
         }
-        for (index, signed) in (0..).zip(operations) {
-            let (kind, recipient) = match signed.operation.action {
-                Action::Withdraw { .. } => continue,
-                Action::Transfer { recipient, .. } => (EntryKind::Local, recipient),
-                Action::Issue { recipient, .. } => (EntryKind::Mint, recipient),
-            };
-            let wallets: [&[u8]; 2] = [&signed.compute_sender().0, &recipient.0];
-            self.entries.add_item(store, storage, build_id(kind, index), &wallets);
+        for &LocalPayment { operation_index, kind, recipient } in &operations.local_payments {
+            let (sender, _) = operations.keys[operation_index as usize];
+            let id = build_id(kind, operation_index);
+            self.entries.add_item(store, storage, id, &[&sender.0, &recipient.0]);
         }
         for (index, exit) in (0..).zip(&epoch.exits) {
             let id = build_id(EntryKind::Sent, index);

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, CheckpointInclusion, EpochHeader, Height};
+use buttonwood_protocol::{
+    Certificate, CertificateError, CheckpointInclusion, EpochHeader, Height,
+};
 
-use crate::state::Epoch;
+use crate::state::{Epoch, LoadedEpoch};
 
 pub struct Certification {
     /// The latest certified header, or the first header.
@@ -79,12 +81,19 @@ impl Certification {
 
     /// Records the `inclusions` of consecutive committed epochs from `first_height`, which is at most
     /// one above the certified height. Returns the epochs that were not known to be certified.
+    ///
+    /// It records none unless each proves its epoch's header, because a replica stops at any other.
     pub fn add_inclusions(
         &mut self,
         first_height: Height,
         inclusions: Vec<CheckpointInclusion>,
-    ) -> Vec<(Arc<Epoch>, Arc<Certificate>)> {
+    ) -> Result<Vec<LoadedEpoch>, CertificateError> {
         let known_count = self.get_certified_height().next().0 - first_height.0;
+        for (inclusion, epoch) in
+            inclusions.iter().skip(known_count as usize).zip(&self.uncertified)
+        {
+            inclusion.verify_proof(&epoch.get_header().compute_hash())?;
+        }
         let certify_next = |inclusion| {
             let epoch = self.uncertified.pop_front().expect("only committed epochs are certified");
             self.certified_header = epoch.get_header().clone();
@@ -96,6 +105,6 @@ impl Certification {
             self.certificates.push_back(certificate.clone());
             (epoch, certificate)
         };
-        inclusions.into_iter().skip(known_count as usize).map(certify_next).collect()
+        Ok(inclusions.into_iter().skip(known_count as usize).map(certify_next).collect())
     }
 }

@@ -5,6 +5,7 @@ mod files;
 mod hashes;
 mod messages;
 mod proofs;
+mod rows;
 mod signatures;
 mod storage;
 
@@ -33,6 +34,7 @@ pub const TARGETS: &[Target] = &[
         ..Target::new("api-json", api::list_json_messages, api::run_json)
     },
     Target::new("raft-log", storage::list_log_images, storage::run_log_image),
+    Target::new("row-entry", rows::list_entries, rows::run_entry),
     Target::new("snapshot", storage::list_snapshots, storage::run_snapshot),
     Target {
         fixed_bytes: TABLE_FIXED_BYTES,

@@ -9,6 +9,7 @@ use buttonwood_storage::Store;
 use super::packing::{erase_payments, pack_pages, unpack_record};
 use crate::Epoch;
 use crate::history::HistoryForm;
+use crate::rows::{ItemRows, encode_record};
 use crate::tables::{self, EpochLocation};
 
 /// The layout holds each Merkle log's nodes of this level, so a proof rehashes one *group* of leaves.
@@ -20,7 +21,8 @@ pub const WITHDRAWAL_BYTES: usize = 85;
 pub const CLAIMED_EXIT_BYTES: usize = 97;
 
 /// Offsets count from the start of the encoded `EpochRecord`. The layout of a packed record is followed
-/// by the `Vec<u32>` of its page offsets.
+/// by the `Vec<u32>` of its page offsets. That of a record in rows has no offsets and no `exit_indexes`,
+/// and is followed by the `ItemsHeader`.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EpochLayout {
     pub timestamp_ms: u64,
@@ -36,6 +38,38 @@ pub struct EpochLayout {
     pub exit_group_roots: Vec<Hash>,
     pub credit_group_roots: Vec<Hash>,
     pub operation_group_roots: Vec<Hash>,
+}
+
+impl EpochLayout {
+    /// Returns the layout of a record in rows.
+    fn new(epoch: &Epoch) -> Self {
+        let executed = &*epoch.executed;
+        let first_position = executed.header.first_position;
+        let destinations =
+            executed.exits.chunk_by(|left, right| left.destination == right.destination);
+        Self {
+            timestamp_ms: executed.header.timestamp_ms,
+            withdrawals_offset: 0,
+            destinations: destinations
+                .map(|exits| {
+                    ((exits[0].position.0 - first_position.0) as u32, exits[0].range_start)
+                })
+                .collect(),
+            credit_count: executed.header.claim_count,
+            credit_runs: Vec::new(),
+            operation_groups: Vec::new(),
+            exit_indexes: Vec::new(),
+            authorizations_hash: epoch.batch.authorizations_hash,
+            exit_group_roots: executed.exit_log.get_level(GROUP_LEVEL).to_vec(),
+            credit_group_roots: executed.claim_log.get_level(GROUP_LEVEL).to_vec(),
+            operation_group_roots: epoch.batch.operation_log.get_level(GROUP_LEVEL).to_vec(),
+        }
+    }
+
+    /// In an `EpochRecord`, the previous header precedes the withdrawals.
+    pub fn is_for_rows(&self) -> bool {
+        self.withdrawals_offset == 0
+    }
 }
 
 /// The credits against one source header, which are adjacent in the record.
@@ -118,22 +152,12 @@ pub fn encode_for_archive(
         - measure_encoding(&witness.retirement_proofs)
         - input.withdrawals.len() * WITHDRAWAL_BYTES;
     let claims_end = withdrawals_offset - LENGTH_BYTES - measure_encoding(&input.token_operations);
-    let first_position = executed.header.first_position;
-    let destinations = executed.exits.chunk_by(|left, right| left.destination == right.destination);
     let layout = EpochLayout {
-        timestamp_ms: input.timestamp_ms,
         withdrawals_offset: withdrawals_offset as u32,
-        destinations: destinations
-            .map(|exits| ((exits[0].position.0 - first_position.0) as u32, exits[0].range_start))
-            .collect(),
-        credit_count: executed.header.claim_count,
         credit_runs: locate_credits(&input.claims, claims_end, executed.credits.len()),
         operation_groups,
         exit_indexes: epoch.batch.exit_indexes.clone(),
-        authorizations_hash: epoch.batch.authorizations_hash,
-        exit_group_roots: executed.exit_log.get_level(GROUP_LEVEL).to_vec(),
-        credit_group_roots: executed.claim_log.get_level(GROUP_LEVEL).to_vec(),
-        operation_group_roots: epoch.batch.operation_log.get_level(GROUP_LEVEL).to_vec(),
+        ..EpochLayout::new(epoch)
     };
     let mut layout = encode(&layout);
     if form != HistoryForm::Whole {
@@ -148,6 +172,16 @@ pub fn encode_for_archive(
         );
     }
     ArchivableEpoch { record: bytes, layout }
+}
+
+/// Encodes `epoch`, which was made from `witness` and `rows`.
+pub fn encode_rows_for_archive(
+    epoch: &Epoch,
+    witness: &Witness,
+    rows: &ItemRows,
+) -> ArchivableEpoch {
+    let layout = encode(&(EpochLayout::new(epoch), &rows.header));
+    ArchivableEpoch { record: encode_record(rows, witness), layout }
 }
 
 /// Appends `encoded` to the archive, and indexes it as `epoch`.

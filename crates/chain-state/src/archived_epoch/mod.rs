@@ -2,8 +2,9 @@
 
 mod layout;
 mod packing;
+mod record_items;
 mod record_reader;
-mod zero_runs;
+mod row_items;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,18 +15,20 @@ use buttonwood_delivery::ExitLog;
 use buttonwood_merkle::log::GroupedLog;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
-    BatchReceipt, Certificate, ChainId, ClaimBundle, ClaimReceipt, ClaimedExit, EpochTransfers,
-    Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog,
-    SignedOperation, TransferKind, Withdrawal, hash_exits,
+    BatchReceipt, Certificate, ChainId, ClaimBundle, ClaimReceipt, EpochTransfers, Exit, Hash,
+    LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog, SignedOperation,
+    TransferKind, Withdrawal, hash_exits,
 };
+use buttonwood_storage::StorageError;
 
 pub(super) use self::layout::{
-    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive,
+    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, encode_rows_for_archive,
 };
-use self::layout::{CLAIMED_EXIT_BYTES, EpochLayout, GROUP_LEVEL, GROUP_SIZE, WITHDRAWAL_BYTES};
-use self::packing::restore_payments;
+use self::layout::{EpochLayout, GROUP_LEVEL, GROUP_SIZE};
 pub(super) use self::packing::unpack_record;
+use self::record_items::RecordItems;
 use self::record_reader::RecordReader;
+use self::row_items::RowItems;
 use super::tables::{EpochLocation, decode_value};
 use super::{ArchivedSource, EpochReader, ItemReader, ProvenKind, report_read_failure};
 
@@ -53,8 +56,18 @@ fn prove_leaves(
     Ok(log.prove(indexes, get_leaves).expect("the leaves exist"))
 }
 
+/// An epoch's record, in one of its forms. Every index is in the epoch.
+trait StoredItems {
+    fn read_withdrawals(&self, indexes: Range<u32>) -> Result<Vec<Withdrawal>, StorageError>;
+    fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, StorageError>;
+    /// `indexes` are in one group.
+    fn read_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, StorageError>;
+    /// Returns the index among the exits of each output of the operation at `index`.
+    fn read_exit_indexes(&self, index: u32) -> Result<Vec<u32>, StorageError>;
+}
+
 pub struct ArchivedEpoch {
-    record: RecordReader,
+    items: Box<dyn StoredItems + Send>,
     chain: ChainId,
     location: EpochLocation,
     layout: EpochLayout,
@@ -91,90 +104,42 @@ impl ArchivedEpoch {
     pub(super) fn open(source: ArchivedSource) -> Result<Self, ApiError> {
         let certificate = source.find_certificate();
         let ArchivedSource { archive, chain, location, .. } = source;
-        let (record, layout) =
-            RecordReader::open(archive, &location).map_err(report_read_failure)?;
+        let bytes = archive.try_read_record(location.layout).map_err(report_read_failure)?;
+        let mut remaining = &bytes[..];
+        let mut layout = EpochLayout::deserialize(&mut remaining)
+            .expect("a checksummed layout has the format in which it was stored");
+        let items: Box<dyn StoredItems + Send> = if layout.is_for_rows() {
+            Box::new(RowItems::new(archive, location.record, &decode_value(remaining)))
+        } else {
+            let page_offsets = (!remaining.is_empty()).then(|| decode_value(remaining));
+            let record = RecordReader::new(archive, location.record, page_offsets);
+            Box::new(RecordItems::new(record, chain, location.operation_count, &mut layout))
+        };
         let is_over_quota =
             certificate.map_err(report_read_failure)?.is_some_and(|it| it.inclusion.is_over_quota);
-        Ok(Self { record, chain, location, layout, is_over_quota })
-    }
-
-    fn read_bytes(&self, range: Range<usize>) -> Result<Vec<u8>, ApiError> {
-        self.record.read_range(range).map_err(report_read_failure)
+        Ok(Self { items, chain, location, layout, is_over_quota })
     }
 
     fn read_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
-        let start =
-            self.layout.withdrawals_offset as usize + indexes.start as usize * WITHDRAWAL_BYTES;
-        let bytes = self.read_bytes(start..start + indexes.len() * WITHDRAWAL_BYTES)?;
-        let build_exit = |(index, bytes)| {
-            let Withdrawal { destination, payment } = decode_value(bytes);
+        let withdrawals =
+            self.items.read_withdrawals(indexes.clone()).map_err(report_read_failure)?;
+        let build_exit = |(index, Withdrawal { destination, payment })| {
             let position = Position(self.location.first_position.0 + u64::from(index));
             let destinations = &self.layout.destinations;
             let first = destinations.binary_search_by_key(&index, |first| first.0);
             let range_start = first.map_or(position, |found| destinations[found].1);
             Exit { source: self.chain, position, range_start, destination, payment }
         };
-        Ok(indexes.zip(bytes.chunks(WITHDRAWAL_BYTES)).map(build_exit).collect())
+        Ok(indexes.zip(withdrawals).map(build_exit).collect())
     }
 
     fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
-        let runs = &self.layout.credit_runs;
-        let locate_credit = |index| {
-            let run = &runs[runs.partition_point(|run| run.first_index <= index) - 1];
-            let offset = (index - run.first_index) as usize * CLAIMED_EXIT_BYTES;
-            (run.source, run.offset as usize + offset)
-        };
-        let credits = Vec::from_iter(indexes.map(locate_credit));
-        let (Some(&(_, start)), Some(&(_, last))) = (credits.first(), credits.last()) else {
-            return Ok(Vec::new());
-        };
-        let bytes = self.read_bytes(start..last + CLAIMED_EXIT_BYTES)?;
-        let build_credit = |(source, offset): (ChainId, usize)| {
-            let claimed: ClaimedExit = decode_value(&bytes[offset - start..][..CLAIMED_EXIT_BYTES]);
-            claimed.to_exit(source, self.chain)
-        };
-        Ok(credits.into_iter().map(build_credit).collect())
+        self.items.read_credits(indexes).map_err(report_read_failure)
     }
 
     /// Reads the operations at `indexes`, which are in one group.
     fn read_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError> {
-        let mut first_output =
-            self.layout.operation_groups[(indexes.start / GROUP_SIZE) as usize].1 as usize;
-        let group = find_group(indexes.start, self.location.operation_count);
-        let mut results = Vec::with_capacity(indexes.len());
-        for (index, signed) in group.zip(self.read_stored_group(indexes.start)?) {
-            let outputs = first_output..first_output + signed.operation.get_outputs().len();
-            first_output = outputs.end;
-            if indexes.contains(&index) {
-                results.push(self.complete_operation(signed, &self.layout.exit_indexes[outputs]));
-            }
-        }
-        results.into_iter().collect()
-    }
-
-    /// Tries every read even after a failure, so that one download from the object store serves all.
-    fn complete_operation(
-        &self,
-        mut signed: SignedOperation,
-        exit_indexes: &[u32],
-    ) -> Result<SignedOperation, ApiError> {
-        if self.record.is_packed() {
-            let exits = Vec::from_iter(exit_indexes.iter().map(|index| self.read_exit(*index)));
-            let exits = exits.into_iter().collect::<Result<Vec<_>, _>>()?;
-            restore_payments(&mut signed, exits.iter().map(|exit| exit.payment));
-        }
-        Ok(signed)
-    }
-
-    /// Reads the group that holds the operation at `index`. A packed record lacks its payments.
-    fn read_stored_group(&self, index: u32) -> Result<Vec<SignedOperation>, ApiError> {
-        let groups = &self.layout.operation_groups[(index / GROUP_SIZE) as usize..];
-        let end = groups.get(1).map_or(usize::MAX, |next| next.0 as usize);
-        let bytes = self.read_bytes(groups[0].0 as usize..end)?;
-        let mut remaining = &bytes[..];
-        let operations = find_group(index, self.location.operation_count)
-            .map(|_| SignedOperation::deserialize(&mut remaining));
-        Ok(operations.collect::<Result<_, _>>().expect("the layout locates the operations"))
+        self.items.read_operations(indexes).map_err(report_read_failure)
     }
 
     fn prove_exits(&self, indexes: &[u64]) -> Result<Vec<Hash>, ApiError> {
@@ -238,12 +203,8 @@ impl EpochReader for ArchivedEpoch {
         index: u32,
         certificate: Arc<Certificate>,
     ) -> Result<OperationReceipt, ApiError> {
-        let (layout, group) = (&self.layout, self.read_stored_group(index)?);
-        let (earlier, rest) = group.split_at((index % GROUP_SIZE) as usize);
-        let count_outputs = |signed: &SignedOperation| signed.operation.get_outputs().len();
-        let first_output = layout.operation_groups[(index / GROUP_SIZE) as usize].1 as usize
-            + earlier.iter().map(count_outputs).sum::<usize>();
-        let exit_indexes = &layout.exit_indexes[first_output..][..count_outputs(&rest[0])];
+        let layout = &self.layout;
+        let exit_indexes = self.items.read_exit_indexes(index).map_err(report_read_failure)?;
         let inclusion = if exit_indexes.is_empty() {
             let count = self.location.operation_count;
             let hash_group = |group| {
@@ -253,7 +214,7 @@ impl EpochReader for ArchivedEpoch {
                     .to_vec())
             };
             OperationInclusion::Ledger {
-                content_hash: rest[0].compute_content_hash(),
+                content_hash: self.get_content_hash(index)?,
                 index,
                 count,
                 authorizations_hash: layout.authorizations_hash,

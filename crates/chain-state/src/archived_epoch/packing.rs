@@ -8,8 +8,9 @@ use std::ops::Range;
 
 use buttonwood_protocol::{Action, EpochRecord, Payment, SignedOperation, encode};
 
-use super::zero_runs::{pack_zero_runs, unpack_zero_runs};
+use crate::rows::{ROW_RECORD_TAG, regenerate_record};
 use crate::tables::decode_value;
+use crate::zero_runs::{pack_zero_runs, unpack_zero_runs};
 
 /// The first byte of a packed record. That of a plain one is its witness's version.
 const PACKED_RECORD_TAG: u8 = 0xff;
@@ -57,8 +58,11 @@ pub fn unpack_pages(pages: &[u8]) -> Vec<u8> {
     unpack_zero_runs(pages).expect(IS_PACKED)
 }
 
-/// Returns the encoded `EpochRecord` of a `stored` record in either form.
+/// Returns the encoded `EpochRecord` of a `stored` record in any form.
 pub fn unpack_record(stored: Vec<u8>) -> Vec<u8> {
+    if stored.first() == Some(&ROW_RECORD_TAG) {
+        return encode(&regenerate_record(&stored).expect(IS_PACKED));
+    }
     let Some(pages) = stored.strip_prefix(&[PACKED_RECORD_TAG]) else { return stored };
     let mut record: EpochRecord = decode_value(&unpack_pages(pages));
     // The withdrawals are the outputs, stably sorted by this key.

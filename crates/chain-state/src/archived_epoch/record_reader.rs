@@ -5,12 +5,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
 use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError};
 
-use super::layout::EpochLayout;
 use super::packing::{RECORD_PAGE_BYTES, unpack_pages};
-use crate::tables::{EpochLocation, decode_value};
 
 pub struct RecordReader {
     archive: ArchiveReader,
@@ -23,17 +20,12 @@ pub struct RecordReader {
 }
 
 impl RecordReader {
-    pub fn open(
+    pub fn new(
         archive: ArchiveReader,
-        location: &EpochLocation,
-    ) -> Result<(Self, EpochLayout), StorageError> {
-        let bytes = archive.try_read_record(location.layout)?;
-        let mut remaining = &bytes[..];
-        let layout = EpochLayout::deserialize(&mut remaining)
-            .expect("a checksummed layout has the format in which it was stored");
-        let page_offsets = (!remaining.is_empty()).then(|| decode_value(remaining));
-        let (location, pages) = (location.record, RefCell::default());
-        Ok((Self { archive, location, page_offsets, pages }, layout))
+        location: RecordLocation,
+        page_offsets: Option<Vec<u32>>,
+    ) -> Self {
+        Self { archive, location, page_offsets, pages: RefCell::default() }
     }
 
     pub fn is_packed(&self) -> bool {

@@ -12,7 +12,7 @@ mod recall;
 mod tests;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, Witness, encode};
+use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, SignedOperation, Witness, encode};
 use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, decode_value};
 
 pub use self::block::EpochBlock;
@@ -21,8 +21,10 @@ pub use self::migration::{MigrationProgress, MigrationStep};
 pub use self::recall::{Recall, RecallPlan, find_offload_limit};
 use super::Epoch;
 use super::archived_epoch::{
-    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, unpack_record,
+    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, encode_rows_for_archive,
+    unpack_record,
 };
+use super::rows::ItemRows;
 use super::tables::{
     BLOCKS, CERTIFICATES, EPOCHS, PACKED_EXIT_EPOCHS, STAGED_CERTIFICATES, STAGED_RECORDS,
 };
@@ -38,9 +40,9 @@ const OPERATION_BYTES: usize = 180;
 pub enum HistoryForm {
     /// For an entry of release 0.1.0, which another replica may have archived with that release.
     Whole,
-    /// In a block if the epoch is small, and otherwise packed.
+    /// In a block if the epoch is small, and otherwise like the next.
     Compact,
-    /// Archived alone, whatever its size.
+    /// Archived alone, whatever its size: as its entry's rows, or else as a packed record.
     Packed,
 }
 
@@ -88,20 +90,36 @@ pub enum EncodedEpoch {
     Archived(ArchivableEpoch),
 }
 
-/// Encodes `epoch`, which was made from `witness` and `operations`. It needs no store, so it can run
-/// beside the epoch's other writes.
+/// An epoch's items in the form of its entry.
+#[derive(Clone, Copy)]
+pub enum EntryItems<'a> {
+    Operations(&'a [SignedOperation]),
+    Rows(&'a ItemRows<'a>),
+}
+
+/// Encodes `epoch`, which was made from `witness` and `items`. It needs no store, so it can run beside
+/// the epoch's other writes.
 pub fn encode_epoch(
     epoch: &Epoch,
     witness: &Witness,
-    operations: EncodedOperations,
+    items: EntryItems,
     form: HistoryForm,
 ) -> EncodedEpoch {
-    let parts = [&epoch.witness[..], &operations.bytes];
-    if form == HistoryForm::Compact && parts[0].len() + parts[1].len() <= MAX_STAGED_RECORD_BYTES {
-        EncodedEpoch::Staged(parts.concat())
-    } else {
-        EncodedEpoch::Archived(encode_for_archive(epoch, witness, operations, form))
+    if form == HistoryForm::Compact && epoch.witness.len() <= MAX_STAGED_RECORD_BYTES {
+        let operations = match items {
+            EntryItems::Operations(operations) => encode(operations),
+            EntryItems::Rows(rows) => encode(&rows.list_operations()),
+        };
+        if epoch.witness.len() + operations.len() <= MAX_STAGED_RECORD_BYTES {
+            return EncodedEpoch::Staged([&epoch.witness[..], &operations].concat());
+        }
     }
+    EncodedEpoch::Archived(match items {
+        EntryItems::Operations(operations) => {
+            encode_for_archive(epoch, witness, EncodedOperations::new(operations), form)
+        }
+        EntryItems::Rows(rows) => encode_rows_for_archive(epoch, witness, rows),
+    })
 }
 
 /// Stores the next epoch.

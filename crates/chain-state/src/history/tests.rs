@@ -141,27 +141,6 @@ fn an_entry_of_the_first_release_is_archived_whole_as_that_release_did() {
     assert!(matches!(locate_epoch(&chain, Height(1)), EpochSource::Archived(_)));
 }
 
-/// Replaces the store with an import of its flush, which lacks the discarded part of the archive.
-/// Returns the size of the rest.
-fn reload_from_snapshot(chain: &mut TestChain) -> u64 {
-    chain.machine.prepare_flush(&mut chain.store);
-    chain.store.freeze().run();
-    discard_unflushed_writes(chain)
-}
-
-/// [`reload_from_snapshot`] without a flush, as after a crash.
-fn discard_unflushed_writes(chain: &mut TestChain) -> u64 {
-    let snapshot = chain.store.get_flushed_snapshot();
-    let (mut exporter, mut importer) = (snapshot.begin_export(), snapshot.begin_import());
-    while let Some(chunk) = exporter.read_chunk(1 << 20).unwrap() {
-        importer.write_chunk(&chunk).unwrap();
-    }
-    chain.store = importer.finish().unwrap().commit();
-    chain.machine = ChainMachine::load(&chain.store).unwrap();
-    let archive = snapshot.get_archive_prefix();
-    archive.get_length() - archive.get_start()
-}
-
 /// Returns the genesis and the certified epochs up to `last_height`, encoded.
 fn export_history(chain: &TestChain, last_height: usize) -> Vec<Vec<u8>> {
     let mut parts =
@@ -185,8 +164,7 @@ fn check_migration(kept_height: u64) {
         chain.apply_epoch(count);
     }
     let last_height = kept_height as usize + 4;
-    let (old_bytes, expected) =
-        (reload_from_snapshot(&mut chain), export_history(&chain, last_height));
+    let (old_bytes, expected) = (chain.reload_from_snapshot(), export_history(&chain, last_height));
     let mut archive_bytes = old_bytes;
     let prepare_step = |chain: &TestChain| {
         MigrationStep::prepare(&chain.store.get_view(), chain.machine.get_genesis_chunks()).unwrap()
@@ -194,14 +172,14 @@ fn check_migration(kept_height: u64) {
     while let Some(step) = prepare_step(&chain) {
         let command = Command::Migrate(step).compress();
         chain.machine.apply(&mut chain.store, &command);
-        discard_unflushed_writes(&mut chain);
+        chain.discard_unflushed_writes();
         assert!(export_history(&chain, last_height) == expected);
         // Two sequencers may each propose it.
         for _ in 0..2 {
             chain.machine.apply(&mut chain.store, &command);
         }
         chain.apply_epoch(1);
-        archive_bytes = reload_from_snapshot(&mut chain);
+        archive_bytes = chain.reload_from_snapshot();
         assert!(export_history(&chain, last_height) == expected);
     }
     assert!(archive_bytes < old_bytes * 9 / 10, "{archive_bytes} of {old_bytes} bytes are left");
@@ -269,7 +247,7 @@ fn a_restart_before_a_block_is_stored_does_not_change_its_location() {
             chain.apply_epoch(0);
             if is_restarted && height == MAX_BLOCK_EPOCHS + 2 {
                 assert!(matches!(locate_epoch(&chain, Height(1)), EpochSource::Staged { .. }));
-                reload_from_snapshot(&mut chain);
+                chain.reload_from_snapshot();
             }
         }
         let location = BLOCKS.get(&chain.store, &Height(MAX_BLOCK_EPOCHS)).unwrap();
@@ -326,7 +304,7 @@ fn a_record_above_the_largest_command_moves_in_parts_across_snapshots_and_interr
     for (indexes, is_complete) in [(&[0, 2][..], false), (&[0, 0, 1, 2], true)] {
         for index in indexes {
             chain.machine.apply(&mut chain.store, &entries[*index]);
-            reload_from_snapshot(&mut chain);
+            chain.reload_from_snapshot();
         }
         let moved = EPOCHS.get(&chain.store, &height).unwrap().record;
         assert_eq!(moved != location.record, is_complete);

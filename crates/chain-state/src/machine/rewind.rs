@@ -111,6 +111,11 @@ impl ChainMachine {
         epoch: ReplayableEpoch,
         form: history::HistoryForm,
     ) -> Arc<Epoch> {
+        let entry = self.build_entry(store, epoch);
+        self.apply_entry(store, entry, form)
+    }
+
+    pub(crate) fn build_entry(&self, store: &Store, epoch: ReplayableEpoch) -> EpochEntry {
         let EpochRecord { witness, mut operations } = epoch.record;
         let (input, mut changes) = (witness.input, DraftLedger::default());
         let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
@@ -122,7 +127,7 @@ impl ChainMachine {
             ledger.apply_operation(sender, &signed.operation, input.timestamp_ms).is_ok()
         });
         drop(ledger);
-        let entry = EpochEntry {
+        EpochEntry {
             parent_hash: self.header_hash,
             timestamp_ms: input.timestamp_ms,
             registry_version: input.registry_version,
@@ -131,8 +136,7 @@ impl ChainMachine {
             claims: input.claims,
             operations,
             ledger_changes: changes.into_changes(),
-        };
-        self.apply_entry(store, entry, None, form)
+        }
     }
 }
 

@@ -9,6 +9,9 @@ use super::execution::SealedDraft;
 use crate::state::{EpochEntry, PreparedEpoch, SealedEpoch, SequencerRun};
 
 const BYTE_COST: Duration = Duration::from_nanos(4);
+/// An epoch of this estimated size joins no block of history, which every replica would have to execute
+/// again. Its rows are archived as they are. See `journal/row-format.md`.
+const MIN_ARCHIVED_EPOCH_BYTES: usize = 64 << 10;
 
 pub struct Proposal {
     pub run: SequencerRun,
@@ -25,7 +28,7 @@ impl Proposal {
     }
 
     pub fn prepare_epoch(self) -> PreparedEpoch {
-        let SealedDraft { content, ledger_writes, refusals, sealed_at_ms } = self.draft;
+        let SealedDraft { chain, content, ledger_writes, refusals, sealed_at_ms } = self.draft;
         let entry = EpochEntry {
             parent_hash: self.run.base_hash,
             timestamp_ms: content.timestamp_ms,
@@ -38,13 +41,14 @@ impl Proposal {
         };
         let (run, height, stored_height) = (self.run.id, content.height, self.stored_height);
         PreparedEpoch::new(
+            chain,
             SealedEpoch {
                 run,
                 height,
                 stored_height,
                 entry,
                 refusals,
-                skips_block: self.skips_block,
+                skips_block: self.skips_block || content.byte_count >= MIN_ARCHIVED_EPOCH_BYTES,
             },
             sealed_at_ms,
             &content.operation_hashes,

@@ -59,7 +59,13 @@ pub async fn recover_certification(
         return Err(Interruption::Halted("the aggregator has lost registry updates".to_owned()));
     }
     let mut certification = Certification::new(stored_header, unstored.clone(), view.quota);
-    certification.add_inclusions(view.header.stored_height.next(), view.inclusions);
+    certification.add_inclusions(view.header.stored_height.next(), view.inclusions).map_err(
+        |error| {
+            Interruption::Halted(format!(
+                "the aggregator sent a certificate of another header: {error}"
+            ))
+        },
+    )?;
     *chain.progress.lock() = super::Progress { certified_height, problem: None };
     Ok((certification, time))
 }

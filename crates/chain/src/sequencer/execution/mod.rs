@@ -90,6 +90,7 @@ pub struct ExecutionResult {
 }
 
 pub struct SealedDraft {
+    pub chain: ChainId,
     pub content: EpochContent,
     pub ledger_writes: Arc<LedgerWrites>,
     pub refusals: RefusalChanges,
@@ -162,6 +163,7 @@ impl Executor {
             time_ms.saturating_add((now - instant).as_millis() as u64)
         };
         SealedDraft {
+            chain: self.chain,
             sealed_at_ms: content.first_executed_at.map(add_elapsed_time),
             content,
             ledger_writes,

@@ -100,7 +100,7 @@ impl Run {
             Certification::new(stored_header, unstored.clone(), build_quota(QUOTA));
         let inclusions =
             certificates[stored_height.0 as usize..].iter().map(|it| it.inclusion.clone());
-        certification.add_inclusions(stored_height.next(), inclusions.collect());
+        certification.add_inclusions(stored_height.next(), inclusions.collect()).unwrap();
         let refusals = list_refusals(&chain.store, None, usize::MAX);
         let executor = Executor::new(
             machine.get_header(),

@@ -1,16 +1,20 @@
 //! A machine on a temporary store, and epochs with every kind of item for it.
 
+mod random_epochs;
+
 use std::sync::Arc;
 
 use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
 use buttonwood_protocol::{
-    Action, Address, Amount, Certificate, ChainId, CheckpointInclusion, ClaimMode, EpochRecord,
-    Height, NodeId, Operation, Output, Position, PrunedState, TokenOperation, TransferId, Witness,
+    Action, Address, Amount, Certificate, ChainId, CheckpointInclusion, ClaimMode, EpochInput,
+    EpochRecord, Height, NodeId, Operation, Output, Position, PrunedState, SignedOperation,
+    TokenOperation, TransferId, Witness,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
 
+pub use self::random_epochs::build_row_command;
 use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
 use super::{ChainMachine, Epoch};
@@ -52,12 +56,10 @@ impl TestChain {
     /// Applies an epoch with `count` claims, each after a gap, and as many operations of each kind.
     /// The 401st withdrawal has three outputs. Every second epoch stores the certificates of those before it.
     pub fn apply_epoch(&mut self, count: u16) -> Arc<Epoch> {
-        let header = self.machine.get_header().clone();
-        let height = header.height.next().0;
+        let height = self.machine.get_header().height.next().0;
         let exits = vec![build_withdrawal(0, height.into()); 2 * usize::from(count)];
         let bundles = self.network.certify_withdrawals(1, exits).into_iter().skip(1).step_by(2);
-        let mut input = self.network.build_input(0, bundles.collect(), Vec::new());
-        input.timestamp_ms += height;
+        let input = self.network.build_input(0, bundles.collect(), Vec::new());
         let list_actions = |item: u16| {
             let (recipient, token, amount) =
                 (Address([item as u8; 20]), TOKEN, Amount(height.into()));
@@ -86,7 +88,19 @@ impl TestChain {
             Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action }
                 .sign(self.network.registry.get_network(), &derive_key("wallet", 0))
         });
-        let operations = operations.collect();
+        let epoch = self.complete_epoch(input, operations.collect());
+        self.machine.replay_epoch(&mut self.store, epoch, self.form)
+    }
+
+    /// Certifies the earlier epochs if the next one's height is even.
+    fn complete_epoch(
+        &mut self,
+        mut input: EpochInput,
+        operations: Vec<SignedOperation>,
+    ) -> ReplayableEpoch {
+        let header = self.machine.get_header().clone();
+        let height = header.height.next().0;
+        input.timestamp_ms += height;
         let unstored = self.machine.get_unstored_epochs().iter().map(|epoch| epoch.get_header());
         let headers = Vec::from_iter(unstored.filter(|_| height.is_multiple_of(2)));
         let mut inclusions = self.network.certify_headers(&headers);
@@ -99,11 +113,28 @@ impl TestChain {
         let (frontier, balances, nullifiers, exit_cursors) = Default::default();
         let previous = PrunedState { header, frontier, balances, nullifiers, exit_cursors };
         let record = EpochRecord { witness: Witness::new(previous, input), operations };
-        self.machine.replay_epoch(
-            &mut self.store,
-            ReplayableEpoch { record, inclusions },
-            self.form,
-        )
+        ReplayableEpoch { record, inclusions }
+    }
+
+    /// Replaces the store with an import of its flush, which lacks the discarded part of the archive.
+    /// Returns the size of the rest.
+    pub fn reload_from_snapshot(&mut self) -> u64 {
+        self.machine.prepare_flush(&mut self.store);
+        self.store.freeze().run();
+        self.discard_unflushed_writes()
+    }
+
+    /// [`Self::reload_from_snapshot`] without a flush, as after a crash.
+    pub fn discard_unflushed_writes(&mut self) -> u64 {
+        let snapshot = self.store.get_flushed_snapshot();
+        let (mut exporter, mut importer) = (snapshot.begin_export(), snapshot.begin_import());
+        while let Some(chunk) = exporter.read_chunk(1 << 20).unwrap() {
+            importer.write_chunk(&chunk).unwrap();
+        }
+        self.store = importer.finish().unwrap().commit();
+        self.machine = ChainMachine::load(&self.store).unwrap();
+        let archive = snapshot.get_archive_prefix();
+        archive.get_length() - archive.get_start()
     }
 
     pub fn list_rows(&mut self) -> Vec<(Key, Value)> {

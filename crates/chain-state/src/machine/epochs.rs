@@ -1,0 +1,244 @@
+//! Applies one epoch, from an entry in rows or in the form of a release up to 0.3.0.
+
+use std::mem::take;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::{
+    Certificate, ChainId, CheckpointClaims, CheckpointInclusion, EpochInput, Exit, Height,
+    LedgerBatch, Position, RegistryVersion, Witness, hash_operations,
+};
+use buttonwood_runtime::{join_computations, report_epoch_size};
+use buttonwood_storage::{StorageError, Store};
+
+use super::{ChainMachine, OPERATION_COST};
+use crate::history::{self, EntryItems, HistoryForm};
+use crate::ledger::LedgerChanges;
+use crate::operation_index::index_operations_beside;
+use crate::operation_summary::OperationSummary;
+use crate::rows::{DecodedEntry, RowEntry};
+use crate::tables::{self, ClaimRun, ItemLocation, StoredNodes};
+use crate::{Epoch, EpochEntry, SealedEpoch, SequencerRun};
+
+const IS_VALID: &str = "a sequencer commits only valid epochs";
+
+/// What either form of entry gives.
+struct NextEpoch<'a> {
+    inclusions: Vec<CheckpointInclusion>,
+    delivery_cursors: Vec<(ChainId, Position)>,
+    ledger_changes: LedgerChanges,
+    summary: OperationSummary,
+    content: EpochContent<'a>,
+}
+
+/// What the header and the history are made from.
+struct EpochContent<'a> {
+    timestamp_ms: u64,
+    registry_version: RegistryVersion,
+    claims: Vec<CheckpointClaims>,
+    batch: LedgerBatch,
+    items: EntryItems<'a>,
+    form: HistoryForm,
+}
+
+fn select_form(skips_block: bool) -> HistoryForm {
+    if skips_block { HistoryForm::Packed } else { HistoryForm::Compact }
+}
+
+impl ChainMachine {
+    fn is_next_epoch(
+        &self,
+        run: SequencerRun,
+        (height, stored_height): (Height, Height),
+        inclusion_count: usize,
+    ) -> bool {
+        let header = self.get_header();
+        self.is_tip_of_run(run)
+            && height == header.height.next()
+            && stored_height.0 == header.stored_height.0 + inclusion_count as u64
+    }
+
+    /// `prepared` is what this replica has derived from `bytes` as their sequencer.
+    pub(super) fn apply_rows(
+        &mut self,
+        store: &mut Store,
+        bytes: &[u8],
+        prepared: Option<DecodedEntry>,
+    ) -> Option<Arc<Epoch>> {
+        let entry = RowEntry::open(bytes).expect(IS_VALID);
+        let heights = (entry.header.height, entry.header.stored_height);
+        if !self.is_next_epoch(entry.header.run, heights, entry.header.inclusions.len()) {
+            return None;
+        }
+        let is_sequencer = prepared.is_some();
+        let decoded = prepared.unwrap_or_else(|| entry.decode_rows().expect(IS_VALID));
+        let RowEntry { header, items: rows, .. } = entry;
+        assert_eq!(rows.header.chain, self.get_header().chain, "the rows are another chain's");
+        self.check_inclusions(store, &header.inclusions);
+        header.refusals.write_to(store);
+        let next = NextEpoch {
+            inclusions: header.inclusions,
+            delivery_cursors: header.delivery_cursors,
+            ledger_changes: decoded.ledger_changes,
+            summary: decoded.items.summary,
+            content: EpochContent {
+                timestamp_ms: rows.header.timestamp_ms,
+                registry_version: rows.header.registry_version,
+                claims: decoded.items.claims,
+                batch: decoded.items.batch,
+                items: EntryItems::Rows(&rows),
+                form: select_form(header.skips_block),
+            },
+        };
+        let epoch = self.apply_epoch(store, next);
+        self.last_run = Some((header.run.id, self.header_hash));
+        if let Some(time_ms) = header.sealed_at_ms {
+            tables::SEAL_TIMES.put(store, &header.height, &time_ms);
+        }
+        if is_sequencer {
+            // Its main thread reads the witness next.
+            epoch.witness.encode_now();
+        }
+        Some(epoch)
+    }
+
+    pub(super) fn apply_sealed_epoch(
+        &mut self,
+        store: &mut Store,
+        sealed: SealedEpoch,
+    ) -> Option<Arc<Epoch>> {
+        let run = SequencerRun { id: sealed.run, base_hash: sealed.entry.parent_hash };
+        let heights = (sealed.height, sealed.stored_height);
+        self.is_next_epoch(run, heights, sealed.entry.inclusions.len()).then(|| {
+            sealed.refusals.write_to(store);
+            let epoch = self.apply_entry(store, sealed.entry, select_form(sealed.skips_block));
+            self.last_run = Some((sealed.run, self.header_hash));
+            epoch
+        })
+    }
+
+    pub(super) fn apply_entry(
+        &mut self,
+        store: &mut Store,
+        entry: EpochEntry,
+        form: HistoryForm,
+    ) -> Arc<Epoch> {
+        let (operations, hashes) = (&entry.operations, hash_operations(&entry.operations));
+        let next = NextEpoch {
+            inclusions: entry.inclusions,
+            delivery_cursors: entry.delivery_cursors,
+            ledger_changes: entry.ledger_changes,
+            summary: OperationSummary::from_operations(operations, &hashes),
+            content: EpochContent {
+                timestamp_ms: entry.timestamp_ms,
+                registry_version: entry.registry_version,
+                claims: entry.claims,
+                batch: LedgerBatch::from_hashes(operations, &hashes),
+                items: EntryItems::Operations(operations),
+                form,
+            },
+        };
+        self.apply_epoch(store, next)
+    }
+
+    fn apply_epoch(&mut self, store: &mut Store, next: NextEpoch) -> Arc<Epoch> {
+        let NextEpoch { inclusions, delivery_cursors, ledger_changes, summary, content } = next;
+        let stored_height = Height(self.get_header().stored_height.0 + inclusions.len() as u64);
+        for inclusion in inclusions {
+            self.store_certificate(store, inclusion);
+        }
+        self.delivery_cursors.extend(delivery_cursors);
+
+        let sources = content.claims.iter().flat_map(|claims| &claims.sources);
+        let item_count = summary.keys.len() + sources.map(|it| it.exits.len()).sum::<usize>();
+        report_epoch_size(item_count);
+        let cost = OPERATION_COST * item_count as u32;
+        let time = (self.get_header().height.next(), content.timestamp_ms);
+        let epoch = index_operations_beside(store, &summary.keys, time, |store| {
+            ledger_changes.write_beside(store, cost, |store| {
+                self.build_epoch(store, content, &summary, stored_height, cost)
+            })
+        });
+        self.unstored_epochs.push_back(epoch.clone());
+        epoch
+    }
+
+    /// Executes and stores an epoch, apart from its transfer ids and ledger changes. If its `cost` is
+    /// high, whatever needs no store runs beside the writes.
+    fn build_epoch(
+        &mut self,
+        store: &mut Store,
+        content: EpochContent,
+        summary: &OperationSummary,
+        stored_height: Height,
+        cost: Duration,
+    ) -> Arc<Epoch> {
+        let EpochContent { timestamp_ms, registry_version, claims, mut batch, items, form } =
+            content;
+        let input = EpochInput {
+            timestamp_ms,
+            registry_version,
+            stored_height,
+            ledger_hash: batch.compute_ledger_hash(),
+            claims,
+            token_operations: take(&mut batch.token_operations),
+            withdrawals: take(&mut batch.withdrawals),
+        };
+        let (executed, previous) = self.state.execute(&input, &StoredNodes(store)).expect(IS_VALID);
+        let executed = Arc::new(executed);
+        self.header_hash = executed.header.compute_hash();
+        let write_indexes = || {
+            self.index_credits(store, &executed.credits);
+            Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, summary);
+        };
+        let encode_epoch = || {
+            let (witness, output_offsets) =
+                (Arc::new(Witness::new(previous, input)), summary.output_offsets.clone());
+            let epoch = Epoch::from_parts(witness.clone(), output_offsets, executed.clone(), batch);
+            (history::encode_epoch(&epoch, &witness, items, form), epoch)
+        };
+        let ((), (encoded, epoch)) = join_computations(cost, write_indexes, encode_epoch);
+        history::append_epoch(store, &epoch, &encoded, form);
+        Arc::new(epoch)
+    }
+
+    /// Stops the process unless `inclusions` prove this replica's own next headers. The next start then
+    /// replaces the state with a peer's, because this one could prove none of the certified exits.
+    fn check_inclusions(&self, store: &Store, inclusions: &[CheckpointInclusion]) {
+        for (epoch, inclusion) in self.unstored_epochs.iter().zip(inclusions) {
+            let header = epoch.get_header();
+            let result = inclusion.verify_proof(&header.compute_hash()).map_err(|error| {
+                let (chain, height) = (header.chain, header.height);
+                let cause = format!(
+                    "this replica's header of chain {chain} at height {height} is not the certified one: {error}"
+                );
+                StorageError::Corrupt { path: PathBuf::from("tables"), cause }
+            });
+            store.stop_on_failure(result);
+        }
+    }
+
+    fn store_certificate(&mut self, store: &mut Store, inclusion: CheckpointInclusion) {
+        let epoch = self.unstored_epochs.pop_front().expect("only committed epochs are certified");
+        let header = epoch.get_header().clone();
+        let height = header.height;
+        if !inclusion.is_over_quota {
+            for (destination, position) in epoch.list_deliveries() {
+                tables::PACKED_DELIVERY_EPOCHS.insert_row(store, destination, position, &height);
+            }
+        }
+        let certificate = Certificate { header, inclusion };
+        history::append_certificate(store, &mut self.compactor, &epoch, certificate);
+    }
+
+    fn index_credits(&self, store: &mut Store, credits: &[Exit]) {
+        let mut first_credit = ItemLocation { height: self.get_header().height, index: 0 };
+        for run in tables::split_claim_runs(credits) {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let value = ClaimRun { first_position: first.position, first_credit };
+            tables::PACKED_CLAIM_RUNS.insert_row(store, last.source, last.position, &value);
+            first_credit.index += run.len() as u32;
+        }
+    }
+}

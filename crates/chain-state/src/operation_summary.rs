@@ -1,0 +1,57 @@
+//! [`OperationSummary`]: what the indexes need of an epoch's operations, whichever form its entry has.
+
+use buttonwood_messages::listing::EntryKind;
+use buttonwood_protocol::{Action, Address, OperationHashes, SignedOperation};
+
+use crate::tables::OperationKey;
+
+/// An operation that pays a wallet of its own chain.
+pub struct LocalPayment {
+    pub operation_index: u32,
+    pub kind: EntryKind,
+    pub recipient: Address,
+}
+
+pub struct OperationSummary {
+    /// In execution order.
+    pub keys: Vec<OperationKey>,
+    pub local_payments: Vec<LocalPayment>,
+    /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
+    pub output_offsets: Vec<usize>,
+}
+
+impl OperationSummary {
+    pub fn with_capacity(operation_count: usize) -> Self {
+        let mut output_offsets = Vec::with_capacity(operation_count + 1);
+        output_offsets.push(0);
+        Self {
+            keys: Vec::with_capacity(operation_count),
+            local_payments: Vec::new(),
+            output_offsets,
+        }
+    }
+
+    pub fn from_operations(operations: &[SignedOperation], hashes: &[OperationHashes]) -> Self {
+        let mut summary = Self::with_capacity(operations.len());
+        for (SignedOperation { operation, .. }, hashes) in operations.iter().zip(hashes) {
+            summary.add_operation((hashes.sender, operation.transfer_id), &operation.action);
+        }
+        summary
+    }
+
+    pub fn add_withdrawal(&mut self, key: OperationKey, output_count: usize) {
+        self.output_offsets.push(self.output_offsets[self.keys.len()] + output_count);
+        self.keys.push(key);
+    }
+
+    pub fn add_operation(&mut self, key: OperationKey, action: &Action) {
+        let (kind, recipient) = match *action {
+            Action::Withdraw { ref outputs } => return self.add_withdrawal(key, outputs.len()),
+            Action::Transfer { recipient, .. } => (EntryKind::Local, recipient),
+            Action::Issue { recipient, .. } => (EntryKind::Mint, recipient),
+        };
+        let operation_index = self.keys.len() as u32;
+        self.local_payments.push(LocalPayment { operation_index, kind, recipient });
+        self.add_withdrawal(key, 0);
+    }
+}

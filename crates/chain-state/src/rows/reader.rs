@@ -1,0 +1,137 @@
+//! [`RowReader`]: reads some items of an epoch without the others, from rows that the decoder has accepted.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use buttonwood_protocol::{Action, Exit, SignedOperation, Withdrawal, compute_addresses};
+use buttonwood_storage::StorageError;
+
+use super::schema::{EscapedAction, ItemRows, ItemTables, OperationRow};
+use super::table::{Row, Table, unpack_value};
+
+/// Scattered rows are read as one range if that has at most this many rows for each of them.
+const MAX_SPREAD: usize = 4;
+
+/// Supplies an item section.
+pub trait ByteSource {
+    fn read_range(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>, StorageError>;
+}
+
+impl ByteSource for [u8] {
+    fn read_range(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>, StorageError> {
+        Ok(Cow::Borrowed(&self[range]))
+    }
+}
+
+pub struct RowReader<'a, S: ?Sized> {
+    pub tables: &'a ItemTables,
+    pub source: &'a S,
+}
+
+/// Tries every read even after a failure, so that one download from the object store serves all.
+fn collect_reads<T>(
+    reads: impl Iterator<Item = Result<T, StorageError>>,
+) -> Result<Vec<T>, StorageError> {
+    Vec::from_iter(reads).into_iter().collect()
+}
+
+impl<S: ByteSource + ?Sized> RowReader<'_, S> {
+    fn read_rows<R: Row<N>, const N: usize>(
+        &self,
+        table: &Table<R, N>,
+        indexes: impl ExactSizeIterator<Item = u32> + Clone,
+    ) -> Result<Vec<R>, StorageError> {
+        let Some((first, last)) = indexes.clone().min().zip(indexes.clone().max()) else {
+            return Ok(Vec::new());
+        };
+        if (last - first) as usize >= MAX_SPREAD * indexes.len() {
+            return collect_reads(indexes.map(|index| {
+                Ok(table.decode_row(&self.source.read_range(table.locate_rows(index..index + 1))?))
+            }));
+        }
+        let bytes = self.source.read_range(table.locate_rows(first..last + 1))?;
+        let decode_row = |index| table.decode_row(&bytes[table.locate_rows(first..index).len()..]);
+        Ok(indexes.map(decode_row).collect())
+    }
+
+    pub fn read_withdrawals(&self, indexes: Range<u32>) -> Result<Vec<Withdrawal>, StorageError> {
+        let exits = self.read_rows(&self.tables.exits, indexes.clone())?;
+        let owners =
+            indexes.zip(&exits).map(|(index, it)| index.wrapping_sub(it.operation_distance));
+        let operations = self.read_rows(&self.tables.operations, owners)?;
+        let senders = compute_addresses(operations.iter().map(OperationRow::get_signer));
+        let parts = exits.iter().zip(senders).zip(&operations);
+        Ok(Vec::from_iter(parts.map(|((exit, sender), operation)| {
+            exit.to_output().to_withdrawal(sender, operation.transfer_id)
+        })))
+    }
+
+    pub fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, StorageError> {
+        let ItemTables { credits, sources, chain, .. } = self.tables;
+        let credits = self.read_rows(credits, indexes.clone());
+        let sources = self.read_rows(sources, 0..sources.get_row_count())?;
+        Ok(Vec::from_iter(indexes.zip(credits?).map(|(index, credit)| {
+            let source = &sources[sources.partition_point(|source| source.credit_end <= index)];
+            credit.to_claimed_exit(source.first_position).to_exit(source.chain, *chain)
+        })))
+    }
+
+    /// `indexes` are in execution order. A withdrawal with one output is given in escaped form too.
+    fn read_actions(
+        &self,
+        indexes: Range<u32>,
+    ) -> Result<Vec<(OperationRow, EscapedAction)>, StorageError> {
+        let order = self.read_rows(&self.tables.order, indexes)?;
+        let rows = self.read_rows(&self.tables.operations, order.iter().map(|row| row.0))?;
+        collect_reads(order.iter().zip(rows).map(|(index, row)| {
+            let action = if row.escape.is_empty() {
+                EscapedAction::Outputs(vec![index.0 + row.exit_distance])
+            } else {
+                let range = self.tables.escapes.locate_rows(row.escape.clone());
+                unpack_value(&self.source.read_range(range)?)
+                    .expect("the decoder accepted the escape")
+            };
+            Ok((row, action))
+        }))
+    }
+
+    /// Returns the index among the exits of each output of the operation at `index`.
+    pub fn read_exit_indexes(&self, index: u32) -> Result<Vec<u32>, StorageError> {
+        Ok(match self.read_actions(index..index + 1)?.remove(0).1 {
+            EscapedAction::Outputs(exit_rows) => exit_rows,
+            EscapedAction::Verbatim(_) => Vec::new(),
+        })
+    }
+
+    pub fn read_operations(
+        &self,
+        indexes: Range<u32>,
+    ) -> Result<Vec<SignedOperation>, StorageError> {
+        let (actions, mut exit_rows) = (self.read_actions(indexes)?, Vec::new());
+        for (_, action) in &actions {
+            if let EscapedAction::Outputs(rows) = action {
+                exit_rows.extend_from_slice(rows);
+            }
+        }
+        let exits = self.read_rows(&self.tables.exits, exit_rows.into_iter())?;
+        let mut outputs = exits.iter().map(|exit| exit.to_output());
+        Ok(Vec::from_iter(actions.into_iter().map(|(row, action)| {
+            let action = match action {
+                EscapedAction::Outputs(rows) => {
+                    Action::Withdraw { outputs: outputs.by_ref().take(rows.len()).collect() }
+                }
+                EscapedAction::Verbatim(action) => action,
+            };
+            row.to_operation(self.tables.chain, action)
+        })))
+    }
+}
+
+impl ItemRows<'_> {
+    /// The decoder must have accepted the rows.
+    pub fn list_operations(&self) -> Vec<SignedOperation> {
+        let reader = RowReader { tables: &self.tables, source: self.section };
+        let operations = reader.read_operations(0..self.tables.order.get_row_count());
+        operations.expect("a read from memory cannot fail")
+    }
+}

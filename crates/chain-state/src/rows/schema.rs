@@ -1,0 +1,329 @@
+//! The tables that hold an epoch's operations and claims, and their rows.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{
+    Action, Address, Amount, ChainId, ClaimMode, ClaimedExit, Operation, Output, Payment, Position,
+    PublicKey, RegistryVersion, Signature, SignedOperation, TokenId, TransferId, WalletKey,
+};
+
+use super::table::{Row, Table, TableDirectory, TableShape, split_header};
+use super::{RowError, require};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct ItemsHeader {
+    pub chain: ChainId,
+    pub timestamp_ms: u64,
+    pub registry_version: RegistryVersion,
+    pub(super) tables: Vec<TableShape>,
+}
+
+pub struct ItemTables {
+    pub(super) chain: ChainId,
+    /// In order of their first exit. Those without an exit follow, in execution order.
+    pub(super) operations: Table<OperationRow, 4>,
+    /// In execution order.
+    pub(super) order: Table<OrderRow, 1>,
+    /// In order of position.
+    pub(super) exits: Table<ExitRow, 6>,
+    /// In the order of `claim_root`.
+    pub(super) credits: Table<CreditRow, 6>,
+    /// One for each `SourceClaims`.
+    pub(super) sources: Table<SourceRow, 3>,
+    /// The packed `Vec<CheckpointClaims>` without its exits, unless that is empty.
+    pub(super) proofs: Table<u8, 0>,
+    /// Each packed [`EscapedAction`], in the order of the operation rows.
+    pub(super) escapes: Table<u8, 0>,
+    byte_count: usize,
+}
+
+impl ItemTables {
+    pub fn open(header: &ItemsHeader) -> Result<Self, RowError> {
+        let mut directory = TableDirectory::new(&header.tables);
+        Ok(Self {
+            chain: header.chain,
+            operations: directory.open_next()?,
+            order: directory.open_next()?,
+            exits: directory.open_next()?,
+            credits: directory.open_next()?,
+            sources: directory.open_next()?,
+            proofs: directory.open_next()?,
+            escapes: directory.open_next()?,
+            byte_count: directory.into_byte_count()?,
+        })
+    }
+}
+
+/// The section of an entry that is history, read in place.
+pub struct ItemRows<'a> {
+    pub header: ItemsHeader,
+    pub(super) tables: ItemTables,
+    /// The tables, followed by the header.
+    pub(super) section: &'a [u8],
+}
+
+impl<'a> ItemRows<'a> {
+    pub(super) fn open(section: &'a [u8]) -> Result<Self, RowError> {
+        let (header, body) = split_header(section)?;
+        let tables = ItemTables::open(&header)?;
+        require(tables.byte_count == body.len(), "the item tables do not fill their section")?;
+        Ok(Self { header, tables, section })
+    }
+}
+
+/// Any action but a withdrawal with one output.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum EscapedAction {
+    /// A withdrawal, by the exit row of each output.
+    Outputs(Vec<u32>),
+    /// An action without outputs.
+    Verbatim(Action),
+}
+
+#[inline(always)]
+fn read_field<const N: usize>(fields: &[u8], offset: usize) -> [u8; N] {
+    *fields[offset..].first_chunk().expect("the field is within FIELD_BYTES")
+}
+
+#[inline(always)]
+pub fn build_token(issuer: u128, index: u128) -> TokenId {
+    TokenId { issuer: ChainId(issuer as u32), index: index as u32 }
+}
+
+/// The last byte of an encoded `Payment` or `Output`.
+#[derive(Clone, Copy)]
+pub struct PaymentFlags(u8);
+
+impl PaymentFlags {
+    const MANUAL: u8 = 1;
+
+    pub fn new(claim_mode: ClaimMode) -> Self {
+        Self(if claim_mode == ClaimMode::Manual { Self::MANUAL } else { 0 })
+    }
+
+    pub fn check_support(self) -> Result<(), RowError> {
+        (self.0 <= Self::MANUAL).then_some(()).ok_or(RowError::Unsupported("payment flag"))
+    }
+
+    fn get_claim_mode(self) -> ClaimMode {
+        if self.0 & Self::MANUAL == 0 { ClaimMode::Automatic } else { ClaimMode::Manual }
+    }
+}
+
+#[derive(Clone)]
+pub struct OperationRow {
+    pub valid_until_ms: u64,
+    /// Without an escape, the index of its exit row less that of this row.
+    pub exit_distance: u32,
+    /// In the table of escapes. It is empty for a withdrawal with one output.
+    pub escape: Range<u32>,
+    pub key: PublicKey,
+    pub transfer_id: TransferId,
+    pub signature: Signature,
+}
+
+impl OperationRow {
+    pub fn get_signer(&self) -> WalletKey {
+        WalletKey::Ed25519(self.key)
+    }
+
+    pub fn to_operation(&self, chain: ChainId, action: Action) -> SignedOperation {
+        let Self { transfer_id, valid_until_ms, signature, .. } = *self;
+        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        SignedOperation { signer: self.get_signer(), operation, signature }
+    }
+}
+
+impl Row<4> for OperationRow {
+    const FIELD_BYTES: usize = 112;
+
+    #[inline(always)]
+    fn get_numbers(&self) -> [u128; 4] {
+        let Range { start, end } = self.escape;
+        [self.valid_until_ms.into(), self.exit_distance.into(), start.into(), (end - start).into()]
+    }
+
+    #[inline(always)]
+    fn write_fields(&self, fields: &mut [u8]) {
+        fields[..32].copy_from_slice(&self.key.0);
+        fields[32..48].copy_from_slice(&self.transfer_id.0);
+        fields[48..].copy_from_slice(&self.signature.0);
+    }
+
+    #[inline(always)]
+    fn from_parts([valid_until_ms, distance, start, length]: [u128; 4], fields: &[u8]) -> Self {
+        Self {
+            valid_until_ms: valid_until_ms as u64,
+            exit_distance: distance as u32,
+            escape: start as u32..(start as u32).saturating_add(length as u32),
+            key: PublicKey(read_field(fields, 0)),
+            transfer_id: TransferId(read_field(fields, 32)),
+            signature: Signature(read_field(fields, 48)),
+        }
+    }
+}
+
+/// The index of an operation row.
+#[derive(Clone, Copy)]
+pub struct OrderRow(pub u32);
+
+impl Row<1> for OrderRow {
+    #[inline(always)]
+    fn get_numbers(&self) -> [u128; 1] {
+        [self.0.into()]
+    }
+
+    #[inline(always)]
+    fn from_parts([index]: [u128; 1], _: &[u8]) -> Self {
+        Self(index as u32)
+    }
+}
+
+/// One output of a withdrawal.
+#[derive(Clone, Copy)]
+pub struct ExitRow {
+    /// The index of this row less that of its operation row.
+    pub operation_distance: u32,
+    pub destination: ChainId,
+    pub token: TokenId,
+    pub amount: Amount,
+    pub flags: PaymentFlags,
+    pub recipient: Address,
+}
+
+impl ExitRow {
+    #[inline(always)]
+    pub fn to_output(self) -> Output {
+        let Self { destination, recipient, token, amount, flags, .. } = self;
+        Output { destination, recipient, token, amount, claim_mode: flags.get_claim_mode() }
+    }
+}
+
+impl Row<6> for ExitRow {
+    const FIELD_BYTES: usize = 20;
+
+    #[inline(always)]
+    fn get_numbers(&self) -> [u128; 6] {
+        let Self { operation_distance, destination, token, amount, flags, .. } = *self;
+        let (issuer, index) = (token.issuer.0.into(), token.index.into());
+        [operation_distance.into(), destination.0.into(), issuer, index, amount.0, flags.0.into()]
+    }
+
+    #[inline(always)]
+    fn write_fields(&self, fields: &mut [u8]) {
+        fields.copy_from_slice(&self.recipient.0);
+    }
+
+    #[inline(always)]
+    fn from_parts(numbers: [u128; 6], fields: &[u8]) -> Self {
+        let [distance, destination, issuer, index, amount, flags] = numbers;
+        Self {
+            operation_distance: distance as u32,
+            destination: ChainId(destination as u32),
+            token: build_token(issuer, index),
+            amount: Amount(amount),
+            flags: PaymentFlags(flags as u8),
+            recipient: Address(read_field(fields, 0)),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct CreditRow {
+    /// Its position less the first position of its source's epoch.
+    exit_index: u64,
+    /// Its position less its `range_start`.
+    range_length: u64,
+    token: TokenId,
+    amount: Amount,
+    pub flags: PaymentFlags,
+    sender: Address,
+    pub recipient: Address,
+    transfer_id: TransferId,
+}
+
+impl CreditRow {
+    #[inline(always)]
+    pub fn new(exit: &ClaimedExit, first_position: Position) -> Self {
+        let Payment { sender, recipient, token, amount, transfer_id, claim_mode } = exit.payment;
+        Self {
+            exit_index: exit.position.0.wrapping_sub(first_position.0),
+            range_length: exit.position.0.wrapping_sub(exit.range_start.0),
+            token,
+            amount,
+            flags: PaymentFlags::new(claim_mode),
+            sender,
+            recipient,
+            transfer_id,
+        }
+    }
+
+    #[inline(always)]
+    pub fn to_claimed_exit(self, first_position: Position) -> ClaimedExit {
+        let Self { sender, recipient, token, amount, transfer_id, flags, .. } = self;
+        let (position, claim_mode) =
+            (first_position.0.wrapping_add(self.exit_index), flags.get_claim_mode());
+        ClaimedExit {
+            position: Position(position),
+            range_start: Position(position.wrapping_sub(self.range_length)),
+            payment: Payment { sender, recipient, token, amount, transfer_id, claim_mode },
+        }
+    }
+}
+
+impl Row<6> for CreditRow {
+    const FIELD_BYTES: usize = 56;
+
+    #[inline(always)]
+    fn get_numbers(&self) -> [u128; 6] {
+        let Self { exit_index, range_length, token, amount, flags, .. } = *self;
+        let (issuer, index) = (token.issuer.0.into(), token.index.into());
+        [exit_index.into(), range_length.into(), issuer, index, amount.0, flags.0.into()]
+    }
+
+    #[inline(always)]
+    fn write_fields(&self, fields: &mut [u8]) {
+        fields[..20].copy_from_slice(&self.sender.0);
+        fields[20..40].copy_from_slice(&self.recipient.0);
+        fields[40..].copy_from_slice(&self.transfer_id.0);
+    }
+
+    #[inline(always)]
+    fn from_parts(numbers: [u128; 6], fields: &[u8]) -> Self {
+        let [exit_index, range_length, issuer, index, amount, flags] = numbers;
+        Self {
+            exit_index: exit_index as u64,
+            range_length: range_length as u64,
+            token: build_token(issuer, index),
+            amount: Amount(amount),
+            flags: PaymentFlags(flags as u8),
+            sender: Address(read_field(fields, 0)),
+            recipient: Address(read_field(fields, 20)),
+            transfer_id: TransferId(read_field(fields, 40)),
+        }
+    }
+}
+
+/// What completes the credits against one source header, so that reading them needs no proof.
+#[derive(Clone, Copy)]
+pub struct SourceRow {
+    /// One past the index of its last credit row.
+    pub credit_end: u32,
+    pub chain: ChainId,
+    pub first_position: Position,
+}
+
+impl Row<3> for SourceRow {
+    fn get_numbers(&self) -> [u128; 3] {
+        [self.credit_end.into(), self.chain.0.into(), self.first_position.0.into()]
+    }
+
+    fn from_parts([credit_end, chain, first_position]: [u128; 3], _: &[u8]) -> Self {
+        Self {
+            credit_end: credit_end as u32,
+            chain: ChainId(chain as u32),
+            first_position: Position(first_position as u64),
+        }
+    }
+}

@@ -1,0 +1,338 @@
+//! An entry in rows gives the state, history and answers that the same epoch gave in release 0.3.0.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use buttonwood_merkle::hash_parts;
+use buttonwood_protocol::{ChainId, ClaimMode, Height, Position, TransferKind, encode};
+use buttonwood_replication::StateMachine;
+use buttonwood_storage::{Key, Value};
+use bytes::Bytes;
+
+use super::schema::{ExitRow, PaymentFlags};
+use super::table::{Row, Table, TableDirectory, TableEncoder, append_header};
+use super::*;
+use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS};
+use crate::testing::{TestChain, build_row_command};
+use crate::{
+    ChainMachine, Command, Epoch, EpochReader, EpochSource, ItemReader, ProvenKind, SealedEpoch,
+};
+
+/// One command in hexadecimal on each line.
+const GOLDEN_COMMANDS: &str = include_str!("golden_commands.txt");
+
+/// Two replicas of one history. Only `rows` gets its entries in rows.
+struct ChainPair {
+    old: TestChain,
+    rows: TestChain,
+    /// As `old` has them in memory.
+    epochs: Vec<Arc<Epoch>>,
+}
+
+impl ChainPair {
+    fn new() -> Self {
+        Self { old: TestChain::new(), rows: TestChain::new(), epochs: Vec::new() }
+    }
+
+    fn apply_epoch(&mut self, seed: u64, count: usize, skips_block: bool) {
+        let Self { old, rows, epochs } = self;
+        let sealed = old.seal_random_epoch(seed, count, skips_block);
+        let sealed_at_ms = seed.is_multiple_of(3).then_some(sealed.entry.timestamp_ms + 500);
+        let command = build_row_command(sealed.clone(), sealed_at_ms);
+        let decoded = open_entry(&command).decode_rows().unwrap();
+        assert_eq!(decoded.ledger_changes, sealed.entry.ledger_changes);
+        let old_command = match sealed_at_ms {
+            Some(time_ms) => Command::TimedEpoch(sealed, time_ms),
+            None => Command::SealedEpoch(sealed),
+        };
+        let expected = old.machine.apply(&mut old.store, &old_command.compress()).unwrap();
+        let actual = rows.machine.apply(&mut rows.store, &command).unwrap();
+        assert_eq!(actual.get_header(), expected.get_header(), "seed {seed}");
+        assert_eq!(actual.witness.len(), expected.witness[..].len());
+        assert!(*actual.witness == *expected.witness, "seed {seed}");
+        assert!(rows.machine.apply(&mut rows.store, &command).is_none(), "it applies only once");
+        epochs.push(expected);
+    }
+
+    /// Leaves out the rows that locate records, whose lengths differ.
+    fn check_tables(&mut self) {
+        let [expected, actual] = [&mut self.old, &mut self.rows].map(|chain| {
+            let mut rows: Vec<(Key, Value)> = chain.list_rows();
+            rows.retain(|(key, _)| {
+                ![EPOCHS.prefix, CERTIFICATES.prefix, BLOCKS.prefix].contains(&key[0])
+            });
+            rows
+        });
+        assert!(actual == expected);
+    }
+}
+
+fn open_entry(command: &[u8]) -> RowEntry<'_> {
+    RowEntry::open(Command::borrow_rows(command).unwrap()).unwrap()
+}
+
+fn locate_epoch(chain: &TestChain, height: Height) -> EpochSource {
+    EpochSource::locate(&chain.store.get_view(), ChainId(0), height, None).unwrap()
+}
+
+/// Returns every receipt and proof that `reader` can give about `epoch`, encoded.
+fn read_answers(reader: &dyn EpochReader, epoch: &Epoch, chain: &TestChain) -> Vec<Vec<u8>> {
+    let header = epoch.get_header();
+    let certificate = Arc::new(chain.certificates[header.height.0 as usize - 1].clone());
+    let (operation_count, mut answers) = (epoch.batch.content_hashes.len() as u32, Vec::new());
+    for index in 0..operation_count {
+        answers.push(encode(&reader.build_operation_receipt(index, certificate.clone()).unwrap()));
+        answers.push(encode(&reader.get_content_hash(index).unwrap()));
+    }
+    for index in 0..header.claim_count {
+        answers.push(encode(&reader.build_claim_receipt(index, certificate.clone()).unwrap()));
+    }
+    for position in (header.first_position.0..header.get_next_position().0).map(Position) {
+        answers.push(encode(&reader.build_claim_bundle(position, 5, &certificate).unwrap()));
+    }
+    for (kind, count) in
+        [(ProvenKind::Operations, operation_count), (ProvenKind::Credits, header.claim_count)]
+    {
+        let indexes = Vec::from_iter((0..count).step_by(7));
+        let receipt =
+            (count > 0).then(|| reader.build_batch_receipt(kind, &indexes, certificate.clone()));
+        answers.push(encode(&receipt.transpose().unwrap()));
+    }
+    for kind in [TransferKind::Exits, TransferKind::Credits] {
+        answers.push(encode(&reader.list_transfers(kind, certificate.clone()).unwrap()));
+    }
+    answers
+}
+
+#[test]
+fn rows_give_the_headers_witnesses_tables_exports_and_proofs_of_the_old_entry() {
+    let mut pair = ChainPair::new();
+    let counts = [3, 0, 1, 2, 70, 33, 1_500, 32, 5, 1_400, 300, 1, 1, 0, 64, 9, 0, 0];
+    for (seed, count) in (1..).zip(counts.into_iter().cycle().take(2 * counts.len())) {
+        // The second pass archives even the small epochs alone.
+        pair.apply_epoch(seed + u64::from(seed > 18), count, seed > 18 || seed % 5 == 0);
+    }
+    pair.check_tables();
+    let mut archived_count = 0;
+    for (certificate, epoch) in pair.old.certificates.iter().zip(&pair.epochs) {
+        let height = certificate.header.height;
+        let [expected, actual] = [&pair.old, &pair.rows]
+            .map(|chain| locate_epoch(chain, height).read_records().unwrap());
+        assert!(encode(&actual) == encode(&expected), "height {height}");
+        let EpochSource::Archived(source) = locate_epoch(&pair.rows, height) else { continue };
+        assert_eq!(source.get_archive().read_record(source.location.record)[0], ROW_RECORD_TAG);
+        let archived = source.open().unwrap();
+        assert!(
+            read_answers(&archived, epoch, &pair.old) == read_answers(&**epoch, epoch, &pair.old)
+        );
+        for (index, signed) in (0..).zip(&expected[0].record.operations) {
+            assert_eq!(archived.read_operation(index).as_ref(), Ok(signed));
+        }
+        archived_count += 1;
+    }
+    assert_eq!(archived_count, 21);
+}
+
+#[test]
+fn epochs_in_rows_are_reloaded_and_undone_like_those_of_old_entries() {
+    let mut pair = ChainPair::new();
+    (1..=11).for_each(|seed| pair.apply_epoch(seed, 40, seed % 4 > 0));
+    for height in [11, 10, 5, 0].map(Height) {
+        let [expected, actual] = [&mut pair.old, &mut pair.rows].map(|chain| {
+            chain.machine.prepare_flush(&mut chain.store);
+            chain.machine = ChainMachine::load(&chain.store).unwrap();
+            let unstored = chain.machine.get_unstored_epochs().iter();
+            let mut encodings = Vec::from_iter(unstored.map(|epoch| epoch.witness.to_vec()));
+            let keep_epoch = |epoch: crate::machine::rewind::ReplayableEpoch| {
+                encodings.push(encode(&(epoch.record, epoch.inclusions)));
+            };
+            chain.machine.rewind_to(&mut chain.store, height, keep_epoch);
+            encodings
+        });
+        assert!(actual == expected, "height {height}");
+        pair.check_tables();
+    }
+}
+
+#[test]
+fn a_crash_at_any_entry_of_an_upgraded_log_leaves_the_same_tables_and_archive() {
+    let (mut leader, mut log) = (TestChain::new(), Vec::new());
+    for seed in 1..=7 {
+        let sealed = leader.seal_random_epoch(seed, 6, seed % 3 > 0);
+        log.push(match seed {
+            1 => Command::Epoch(sealed.entry).compress(),
+            2..=4 => Command::SealedEpoch(sealed).compress(),
+            _ => build_row_command(sealed, None),
+        });
+        leader.machine.apply(&mut leader.store, &log[log.len() - 1]).unwrap();
+    }
+    let read_state = |chain: &mut TestChain| {
+        chain.reload_from_snapshot();
+        let offsets = chain.store.get_local_offsets();
+        (chain.list_rows(), chain.store.get_flushed_snapshot().read_local_blocks(offsets).unwrap())
+    };
+    let expected = read_state(&mut leader);
+    let apply_commands = |chain: &mut TestChain, commands: &[Bytes]| {
+        commands.iter().for_each(|it| _ = chain.machine.apply(&mut chain.store, it).unwrap());
+    };
+    for flushed_count in 0..log.len() {
+        let mut chain = TestChain::new();
+        apply_commands(&mut chain, &log[..flushed_count]);
+        chain.reload_from_snapshot();
+        for applied_count in flushed_count + 1..=log.len() {
+            apply_commands(&mut chain, &log[flushed_count..applied_count]);
+            chain.discard_unflushed_writes();
+        }
+        apply_commands(&mut chain, &log[flushed_count..]);
+        assert!(read_state(&mut chain) == expected, "flushed after {flushed_count} entries");
+    }
+}
+
+#[test]
+fn the_archive_is_smaller_in_rows() {
+    let mut pair = ChainPair::new();
+    (1..=6).for_each(|seed| pair.apply_epoch(2 * seed, 500, true));
+    let [old_bytes, row_bytes] = [&pair.old, &pair.rows].map(|it| it.store.get_local_offsets().end);
+    assert!(row_bytes < old_bytes * 9 / 10, "{row_bytes} bytes, and {old_bytes} before");
+}
+
+/// Replicas repair each other by offset, so no release may write other bytes for the same log.
+#[test]
+fn the_bytes_of_entries_and_of_what_they_archive_are_frozen() {
+    let (mut chain, mut commands) = (TestChain::new(), String::new());
+    for (seed, count) in [(1, 12), (2, 6), (3, 0), (5, 12)] {
+        let command = build_row_command(chain.seal_random_epoch(seed, count, true), Some(u64::MAX));
+        chain.machine.apply(&mut chain.store, &command).unwrap();
+        commands += &(hex::encode(command) + "\n");
+    }
+    assert!(commands == GOLDEN_COMMANDS, "the encoder writes other bytes");
+
+    let mut chain = TestChain::new();
+    for line in GOLDEN_COMMANDS.lines() {
+        chain.machine.apply(&mut chain.store, &hex::decode(line).unwrap()).unwrap();
+    }
+    let locations = EPOCHS.list_after(&chain.store, None, usize::MAX);
+    let records = locations.iter().flat_map(|it| [it.record, it.layout]);
+    let archive = Vec::from_iter(records.flat_map(|it| chain.store.get_archive().read_record(it)));
+    let prefixes = [chain.machine.get_header_hash(), hash_parts(&[&archive])];
+    assert_eq!(
+        prefixes.map(|hash| hex::encode(&hash[..8])),
+        ["d0c9e1a127221d7b", "b35450ca15991937"]
+    );
+}
+
+/// Returns the result of applying the second epoch, after `modify` has changed it.
+fn apply_modified_epoch(modify: impl FnOnce(&mut SealedEpoch)) -> Result<bool, String> {
+    let mut chain = TestChain::new();
+    let command = build_row_command(chain.seal_random_epoch(1, 4, false), None);
+    chain.machine.apply(&mut chain.store, &command).unwrap();
+    let mut sealed = chain.seal_random_epoch(2, 4, false);
+    modify(&mut sealed);
+    let command = build_row_command(sealed, None);
+    let apply = AssertUnwindSafe(|| chain.machine.apply(&mut chain.store, &command).is_some());
+    catch_unwind(apply).map_err(|panic| *panic.downcast().unwrap())
+}
+
+#[test]
+fn a_replica_stops_at_the_certificate_of_another_header_than_its_own() {
+    assert_eq!(apply_modified_epoch(|_| {}), Ok(true));
+    let message = apply_modified_epoch(|sealed| {
+        sealed.entry.inclusions[0].checkpoint.checkpoint.headers_root[0] ^= 1;
+    });
+    assert!(message.unwrap_err().contains("chain 0 at height 1 is not the certified one"));
+}
+
+#[test]
+fn rows_on_another_parent_are_ignored() {
+    assert_eq!(apply_modified_epoch(|sealed| sealed.entry.parent_hash[0] ^= 1), Ok(false));
+    assert_eq!(apply_modified_epoch(|sealed| sealed.height = Height(3)), Ok(false));
+    assert_eq!(apply_modified_epoch(|sealed| sealed.stored_height = Height(0)), Ok(false));
+}
+
+#[test]
+fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
+    let command = build_row_command(TestChain::new().seal_random_epoch(2, 40, true), None);
+    let rows = open_entry(&command).items;
+    let decode_with_exits = |modify: &dyn Fn(&mut Vec<ExitRow>)| {
+        let (tables, section, mut bytes) = (&rows.tables, rows.section, Vec::new());
+        let mut exits = Vec::from_iter(tables.exits.iterate_rows(section));
+        modify(&mut exits);
+        let mut encoder = TableEncoder::new(&mut bytes);
+        encoder.add_table(Vec::from_iter(tables.operations.iterate_rows(section)).into_iter());
+        encoder.add_table(Vec::from_iter(tables.order.iterate_rows(section)).into_iter());
+        encoder.add_table(exits.into_iter());
+        (0..3).for_each(|_| encoder.add_table(std::iter::empty::<u8>()));
+        encoder.add_table(Vec::from_iter(tables.escapes.iterate_rows(section)).into_iter());
+        append_header(&ItemsHeader { tables: encoder.into_shapes(), ..rows.header }, &mut bytes);
+        ItemRows::open(&bytes).unwrap().decode_items().err()
+    };
+    assert_eq!(decode_with_exits(&|_| {}), None);
+    let unsorted = Some(RowError::Malformed("the exit rows are not the stably sorted outputs"));
+    assert_eq!(decode_with_exits(&|exits| exits[0].destination = ChainId(9)), unsorted);
+    // The keys then ascend, but the outputs of one key are not in execution order.
+    let flags = PaymentFlags::new(ClaimMode::Automatic);
+    assert_eq!(
+        decode_with_exits(&|exits| exits.iter_mut().for_each(|it| it.flags = flags)),
+        unsorted
+    );
+    let foreign = Some(RowError::Malformed("an operation names an exit row that is not its own"));
+    assert_eq!(decode_with_exits(&|exits| exits[1].operation_distance = 1), foreign);
+    assert_eq!(decode_with_exits(&|exits| _ = exits.pop()), foreign);
+    let unowned = Some(RowError::Malformed("an exit row is no output"));
+    assert_eq!(decode_with_exits(&|exits| exits.push(exits[0])), unowned);
+    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 2], &[0; 20]);
+    assert_eq!(
+        decode_with_exits(&|it| it[0] = flagged),
+        Some(RowError::Unsupported("payment flag"))
+    );
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct NumberRow<const N: usize>([u128; N]);
+
+impl<const N: usize> Row<N> for NumberRow<N> {
+    fn get_numbers(&self) -> [u128; N] {
+        self.0
+    }
+
+    fn from_parts(numbers: [u128; N], _: &[u8]) -> Self {
+        Self(numbers)
+    }
+}
+
+#[test]
+fn a_column_takes_only_the_bytes_of_its_range() {
+    for (base, bit_count) in
+        [0, 1, 1 << 64].into_iter().flat_map(|it| (1..=127).map(move |n| (it, n)))
+    {
+        let top = u128::MAX >> (128 - bit_count);
+        let rows =
+            [[7, base + top, u128::MAX], [7, base, 0], [7, base + top / 2, 1]].map(NumberRow);
+        let mut bytes = Vec::new();
+        let mut encoder = TableEncoder::new(&mut bytes);
+        encoder.add_table(rows.into_iter());
+        let shapes = encoder.into_shapes();
+        assert_eq!(bytes.len(), 3 * (usize::div_ceil(bit_count, 8) + 16));
+        let table: Table<NumberRow<3>, 3> = TableDirectory::new(&shapes).open_next().unwrap();
+        assert_eq!(Vec::from_iter(table.iterate_rows(&bytes)), rows);
+    }
+}
+
+#[test]
+fn a_later_column_or_table_changes_no_byte_until_it_is_used_and_is_then_refused() {
+    let encode_tables = |later_number, later_row_count| {
+        let mut bytes = Vec::new();
+        let mut encoder = TableEncoder::new(&mut bytes);
+        encoder.add_table([[4, 0], [5, later_number]].map(NumberRow).into_iter());
+        encoder.add_table(std::iter::repeat_n(0u8, later_row_count));
+        (encoder.into_shapes(), bytes)
+    };
+    let open_first_column = |(shapes, bytes): (Vec<_>, Vec<u8>)| {
+        let mut directory = TableDirectory::new(&shapes);
+        let table: Table<NumberRow<1>, 1> = directory.open_next()?;
+        directory.into_byte_count().map(|_| Vec::from_iter(table.iterate_rows(&bytes)))
+    };
+    assert_eq!(open_first_column(encode_tables(0, 0)), Ok(vec![NumberRow([4]), NumberRow([5])]));
+    assert_eq!(open_first_column(encode_tables(1, 0)), Err(RowError::Unsupported("column")));
+    assert_eq!(open_first_column(encode_tables(0, 1)), Err(RowError::Unsupported("table")));
+}

@@ -1,0 +1,29 @@
+//! The target for a chain's log entries in rows.
+
+use buttonwood_chain_state::testing::{TestChain, build_row_command};
+use buttonwood_chain_state::{Command, RowEntry};
+use buttonwood_protocol::LedgerBatch;
+use buttonwood_replication::StateMachine;
+
+pub fn list_entries() -> Vec<Vec<u8>> {
+    let mut chain = TestChain::new();
+    Vec::from_iter((1..=12).map(|seed| {
+        let command =
+            build_row_command(chain.seal_random_epoch(seed, seed as usize % 7, true), None);
+        chain.machine.apply(&mut chain.store, &command);
+        Command::borrow_rows(&command).expect("the command holds rows").to_vec()
+    }))
+}
+
+/// Whatever the decoder accepts must give the header that an audit computes from the operations.
+pub fn run_entry(input: &[u8]) -> bool {
+    let Ok(entry) = RowEntry::open(input) else { return false };
+    let Ok(decoded) = entry.decode_rows() else { return false };
+    let (actual, expected) =
+        (decoded.items.batch, LedgerBatch::new(&entry.items.list_operations()));
+    assert_eq!(actual.compute_ledger_hash(), expected.compute_ledger_hash());
+    assert_eq!(actual.withdrawals, expected.withdrawals);
+    assert_eq!(actual.exit_indexes, expected.exit_indexes);
+    assert_eq!(actual.token_operations, expected.token_operations);
+    true
+}
