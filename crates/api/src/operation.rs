@@ -104,7 +104,8 @@ impl TryFrom<&proto::Operation> for SignedOperation {
     type Error = ApiError;
 
     fn try_from(operation: &proto::Operation) -> Result<Self, ApiError> {
-        let proto::Operation { encoded, withdraw, transfer, create_token, mint_token } = operation;
+        let proto::Operation { encoded, withdraw, transfer, create_token, mint_token, .. } =
+            operation;
         match (
             &encoded[..],
             withdraw.as_option(),

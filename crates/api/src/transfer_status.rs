@@ -75,6 +75,8 @@ pub enum ClaimWait {
     ExternalDestination,
     /// The operator has closed the destination, which may have claimed the exit before that.
     ClosedDestination,
+    /// The destination did not answer, and may have claimed the exit already.
+    UnansweredDestination,
 }
 
 impl Stage {
@@ -102,6 +104,9 @@ impl fmt::Display for ClaimWait {
                 formatter,
                 "the destination, which is closed and may have credited it before"
             ),
+            Self::UnansweredDestination => {
+                write!(formatter, "the destination, which did not answer and may have credited it")
+            }
             Self::ManualClaim => write!(formatter, "a manual claim"),
             Self::OverQuota => write!(formatter, "a manual claim (the source epoch is over quota)"),
             Self::DestinationPolicy(hold) => write!(formatter, "the destination's policy ({hold})"),
@@ -121,6 +126,13 @@ impl From<&SignedOperation> for TransferQuery {
 }
 
 impl TransferStatus {
+    pub fn get_receipt(&self) -> Option<&OperationReceipt> {
+        match self {
+            Self::Certified { receipt, .. } => Some(receipt),
+            _ => None,
+        }
+    }
+
     /// Returns the stage of the least advanced output. A certified local operation is settled.
     pub fn get_stage(&self) -> Stage {
         match self {
@@ -154,6 +166,7 @@ impl ClaimWait {
             Self::AutomaticDelivery => WAITING_FOR_AUTOMATIC_DELIVERY,
             Self::ExternalDestination => WAITING_FOR_EXTERNAL_DESTINATION,
             Self::ClosedDestination => WAITING_FOR_CLOSED_DESTINATION,
+            Self::UnansweredDestination => WAITING_FOR_UNANSWERED_DESTINATION,
             Self::ManualClaim => WAITING_FOR_MANUAL_CLAIM,
             Self::OverQuota => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
             Self::DestinationPolicy(hold) => match hold {
@@ -174,6 +187,7 @@ impl ClaimWait {
             Some(WAITING_FOR_AUTOMATIC_DELIVERY) => return Ok(Self::AutomaticDelivery),
             Some(WAITING_FOR_EXTERNAL_DESTINATION) => return Ok(Self::ExternalDestination),
             Some(WAITING_FOR_CLOSED_DESTINATION) => return Ok(Self::ClosedDestination),
+            Some(WAITING_FOR_UNANSWERED_DESTINATION) => return Ok(Self::UnansweredDestination),
             Some(WAITING_FOR_MANUAL_CLAIM) => return Ok(Self::ManualClaim),
             Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA) => return Ok(Self::OverQuota),
             Some(WAITING_FOR_POLICY_BLOCKED_SOURCE) => PolicyHold::BlockedSource(source),
@@ -266,7 +280,7 @@ impl TryFrom<proto::GetTransferStatusRequest> for TransferQuery {
     }
 }
 
-fn describe_output(output: &OutputStatus) -> proto::OutputStatus {
+fn describe_output(output: &OutputStatus, detail: Detail) -> proto::OutputStatus {
     let (height, receipt) = match output {
         OutputStatus::ExitCertified(_) => (None, None),
         OutputStatus::ClaimCommitted { height } => (Some(*height), None),
@@ -276,7 +290,7 @@ fn describe_output(output: &OutputStatus) -> proto::OutputStatus {
         stage: proto::Stage::from(output.get_stage()).into(),
         waiting_for: output.get_waiting_for().into(),
         destination_height: height.map(|height| height.0),
-        receipt: receipt.map(|receipt| proto::ClaimReceipt::new(receipt, Detail::Readable)).into(),
+        receipt: receipt.map(|receipt| proto::ClaimReceipt::new(receipt, detail)).into(),
     }
 }
 
@@ -296,6 +310,12 @@ fn parse_output(exit: &Exit, output: &proto::OutputStatus) -> Result<OutputStatu
 
 impl From<&TransferStatus> for proto::GetTransferStatusResponse {
     fn from(status: &TransferStatus) -> Self {
+        Self::new(status, Detail::Readable)
+    }
+}
+
+impl proto::GetTransferStatusResponse {
+    pub fn new(status: &TransferStatus, detail: Detail) -> Self {
         let stage = proto::Stage::from(status.get_stage()).into();
         let mut response = Self { stage, ..Self::default() };
         match status {
@@ -306,12 +326,16 @@ impl From<&TransferStatus> for proto::GetTransferStatusResponse {
                 response.source_height = Some(height.0);
             }
             TransferStatus::Certified { receipt, outputs } => {
-                if let Some(output) = outputs.iter().min_by_key(|output| output.get_stage()) {
+                let unanswered = OutputStatus::ExitCertified(ClaimWait::UnansweredDestination);
+                let get_progress =
+                    |output: &&OutputStatus| (output.get_stage(), **output != unanswered);
+                if let Some(output) = outputs.iter().min_by_key(get_progress) {
                     response.waiting_for = output.get_waiting_for().into();
                 }
                 response.source_height = Some(receipt.certificate.header.height.0);
-                response.receipt = proto::OperationReceipt::new(receipt, Detail::Readable).into();
-                response.outputs = outputs.iter().map(describe_output).collect();
+                response.receipt = proto::OperationReceipt::new(receipt, detail).into();
+                response.outputs =
+                    outputs.iter().map(|output| describe_output(output, detail)).collect();
             }
         }
         response
@@ -341,5 +365,22 @@ impl TryFrom<proto::GetTransferStatusResponse> for TransferStatus {
                 Self::Certified { receipt, outputs }
             }
         })
+    }
+}
+
+impl From<proto::GetTransferStatusResponse> for proto::SubmitResponse {
+    fn from(status: proto::GetTransferStatusResponse) -> Self {
+        let proto::GetTransferStatusResponse { stage, waiting_for, receipt, outputs, .. } = status;
+        Self { receipt, stage, waiting_for, outputs }
+    }
+}
+
+impl TryFrom<proto::SubmitResponse> for TransferStatus {
+    type Error = ApiError;
+
+    /// For a `Submit` that has waited, whose status is always `Certified`.
+    fn try_from(response: proto::SubmitResponse) -> Result<Self, ApiError> {
+        let proto::SubmitResponse { receipt, outputs, .. } = response;
+        proto::GetTransferStatusResponse { receipt, outputs, ..Default::default() }.try_into()
     }
 }

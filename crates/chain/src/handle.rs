@@ -14,6 +14,7 @@ use buttonwood_replication::Role;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::call_budget::CallBudget;
 use crate::chain::Chain;
@@ -32,6 +33,8 @@ pub struct ChainHandle {
     pub(crate) chain: Arc<Chain>,
     pub(crate) phase: watch::Receiver<Phase>,
     pub(crate) call_budget: Arc<CallBudget>,
+    /// Apart from `call_budget`, so that waits for a stalled source refuse no operation.
+    pub(crate) wait_budget: Arc<CallBudget>,
 }
 
 pub(crate) fn get_leader(role: &Role) -> Option<u8> {
@@ -78,14 +81,18 @@ impl ChainHandle {
     }
 
     pub async fn call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
-        let mut reply = self.answer_call(request).await?;
+        let mut reply = self.answer_call(request, Instant::now() + CALL_TIMEOUT).await?;
         reply.split_proofs();
         Ok(reply)
     }
 
     /// Returns the reply in its form on the wire.
-    async fn answer_call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
-        let reply = self.route_call(request).await;
+    pub(crate) async fn answer_call(
+        &self,
+        request: ClientRequest,
+        deadline: Instant,
+    ) -> Result<ChainReply, ApiError> {
+        let reply = self.route_call(request, deadline).await;
         self.chain.metrics.record_reply(&reply);
         reply
     }
@@ -93,11 +100,14 @@ impl ChainHandle {
     async fn route_call(
         &self,
         ClientRequest { client, request }: ClientRequest,
+        deadline: Instant,
     ) -> Result<ChainReply, ApiError> {
         if let ChainRequest::GetReplicaStatus(_) = request {
             return Ok(ChainReply::GetReplicaStatus(self.get_status().await));
         }
-        let _charge = self.call_budget.charge_call(client, measure_encoding(&request))?;
+        let is_wait = matches!(request, ChainRequest::WaitForCredits(_));
+        let budget = if is_wait { &self.wait_budget } else { &self.call_budget };
+        let _charge = budget.charge_call(client, measure_encoding(&request))?;
         let mut phases = self.phase.clone();
         let recovered = phases.wait_for(|phase| !matches!(phase, Phase::Recovering));
         drop(tokio::time::timeout(RECOVERY_TIMEOUT, recovered).await);
@@ -115,7 +125,7 @@ impl ChainHandle {
                 ));
             }
         };
-        let call = Call { sequencer: &sequencer, epochs: &sequencer.epochs, client };
+        let call = Call { sequencer: &sequencer, epochs: &sequencer.epochs, client, deadline };
         tokio::select! {
             biased;
             _ = phases.changed() => Err(self.report_role()),
@@ -132,9 +142,14 @@ impl ChainHandle {
 
     pub(crate) async fn serve_gateways(self) {
         let endpoint = self.chain.context.endpoint.clone();
-        serve_rpc::<ChainService>(&endpoint, move |_, request| {
+        serve_rpc::<ChainService>(&endpoint, move |_, call: ClientRequest| {
             let handle = self.clone();
-            async move { handle.answer_call(request).await }
+            async move {
+                match call.request {
+                    ChainRequest::CallBatch(batch) => handle.answer_batch(batch).await,
+                    _ => Box::pin(handle.answer_call(call, Instant::now() + CALL_TIMEOUT)).await,
+                }
+            }
         })
         .await;
     }

@@ -77,7 +77,12 @@ pub async fn start(
         metrics,
     };
     let (phase_sender, phase) = watch::channel(Phase::NotLeading);
-    let handle = ChainHandle { chain: Arc::new(chain), phase, call_budget: Arc::default() };
+    let handle = ChainHandle {
+        chain: Arc::new(chain),
+        phase,
+        call_budget: Arc::default(),
+        wait_budget: Arc::default(),
+    };
     tokio::spawn(follow_leadership(handle.chain.clone(), phase_sender));
     let check = Arc::new(SequencerCheck::new(handle.clone()));
     tokio::spawn(handle.chain.replica.clone().use_leader_check(check));

@@ -1,20 +1,20 @@
-//! Gets claim proofs, submits claims, and waits for credits.
+//! Gets claim proofs, submits claims, and looks one up.
 
 use buttonwood_api::field::{
     check_length, decode_field, decode_optional_field, encode_field, refuse_field, require_field,
 };
 use buttonwood_api::limits::MAX_CLAIM_PROOF_BYTES;
 use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ClaimProof, GetClaimProof};
-use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
     ChainId, ClaimBundle, ClaimReceipt, Exit, ExitTreeProof, OperationReceipt, Position,
 };
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::Client;
-use crate::failure::{Failure, accept_field, check_match, mark_undecided};
+use crate::failure::{Failure, accept_field, check_match};
 use crate::server::Server;
 
 /// One result for each exit of a bundle.
@@ -170,57 +170,20 @@ impl Client {
         position: Position,
     ) -> Result<Option<ClaimReceipt>, ApiError> {
         let call = self.caller.call(Some(destination), |server| async move {
-            self.fetch_claim(&server, destination, source, position).await
+            let request = proto::IsClaimedRequest {
+                destination: Some(destination.0),
+                source: Some(source.0),
+                position: Some(position.0),
+            };
+            let response = server.stub.is_claimed(request).await?.into_owned();
+            if !accept_field(require_field("claimed", response.claimed))? {
+                return Ok(None);
+            }
+            let receipt: ClaimReceipt =
+                accept_field(decode_field("receipt", &response.receipt.encoded))?;
+            let exit = Exit { source, position, destination, ..receipt.exit };
+            self.verify_credit(&server, &receipt, &exit).await.map(|()| Some(receipt))
         });
         call.await
-    }
-
-    async fn fetch_claim(
-        &self,
-        server: &Server,
-        destination: ChainId,
-        source: ChainId,
-        position: Position,
-    ) -> Result<Option<ClaimReceipt>, Failure> {
-        let request = proto::IsClaimedRequest {
-            destination: Some(destination.0),
-            source: Some(source.0),
-            position: Some(position.0),
-        };
-        let response = server.stub.is_claimed(request).await?.into_owned();
-        if !accept_field(require_field("claimed", response.claimed))? {
-            return Ok(None);
-        }
-        let receipt: ClaimReceipt =
-            accept_field(decode_field("receipt", &response.receipt.encoded))?;
-        let exit = Exit { source, position, destination, ..receipt.exit };
-        self.verify_credit(server, &receipt, &exit).await.map(|()| Some(receipt))
-    }
-
-    /// Polls until every exit of `receipt` is credited, and returns the receipts in output order.
-    /// It claims nothing itself. At the retry deadline it fails with `NOT_CERTIFIED`. Every error is
-    /// retriable, because the sender is debited.
-    pub async fn wait_for_settlement(
-        &self,
-        receipt: &OperationReceipt,
-    ) -> Result<Vec<ClaimReceipt>, ApiError> {
-        try_join_all(receipt.get_exits().iter().map(|exit| self.wait_for_credit(exit))).await
-    }
-
-    /// [`Self::wait_for_settlement`] for one exit.
-    pub async fn wait_for_credit(&self, exit: &Exit) -> Result<ClaimReceipt, ApiError> {
-        let Exit { source, position, destination, .. } = *exit;
-        let call = self.caller.call(Some(destination), move |server| async move {
-            let (code, cause) = match self.fetch_claim(&server, destination, source, position).await? {
-                Some(credit) if credit.exit == *exit => return Ok(credit),
-                Some(_) => (
-                    ErrorCode::NotFound,
-                    "holds another payment, so a recovery has voided this one; submit its transfer id again".to_owned(),
-                ),
-                None => (ErrorCode::NotCertified, format!("has no certified credit on chain {destination} yet")),
-            };
-            Err(Failure::new(code, format!("position {position} of chain {source} {cause}")))
-        });
-        call.await.map_err(mark_undecided)
     }
 }

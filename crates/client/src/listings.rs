@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
 use crate::reads::parse_balance;
+use crate::retry::RetryPolicy;
 
 /// How often a page is requested while it lacks an `UNAVAILABLE` chain. A gateway waits 3 s for a
 /// chain, so this covers an election, and a chain that stays down does not cost the whole deadline.
@@ -104,19 +105,18 @@ impl Client {
         read_page: impl Fn() -> F,
     ) -> Result<Page<T>, ApiError> {
         let (policy, started_at) = (self.caller.policy, Instant::now());
+        let pause = policy.max_backoff.min(RetryPolicy::FAILOVER_BACKOFF);
         let mut page = read_page().await?;
         for _ in 1..MAX_PAGE_ATTEMPTS {
             let remaining_time = policy.deadline.saturating_sub(started_at.elapsed());
             let mut errors = page.unanswered_chains.iter().map(|(_, error)| error.code);
-            if remaining_time <= policy.max_backoff
-                || !errors.any(|code| code == ErrorCode::Unavailable)
-            {
+            if remaining_time <= pause || !errors.any(|code| code == ErrorCode::Unavailable) {
                 break;
             }
             let failure = Failure::new(ErrorCode::Unavailable, "the page is incomplete");
             self.caller.routes.record_failure(route, &self.caller.select_server(route), &failure);
-            sleep(policy.max_backoff).await;
-            match timeout(remaining_time - policy.max_backoff, read_page()).await {
+            sleep(pause).await;
+            match timeout(remaining_time - pause, read_page()).await {
                 Ok(Ok(newer_page)) => {
                     page =
                         std::cmp::min_by_key(newer_page, page, |page| page.unanswered_chains.len())

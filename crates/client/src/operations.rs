@@ -39,12 +39,14 @@ impl Client {
         retry: &mut Retry<'_>,
     ) -> Result<OperationReceipt, ApiError> {
         let encoded = &encode_operation(operation)?;
+        let limits = retry.get_limits();
         let attempt = |server: Arc<Server>| async move {
-            let answer = match server.submit_stream.submit(encoded.clone()).await {
+            let deadline = limits.compute_attempt_deadline();
+            let answer = match server.submit_stream.submit(encoded.clone(), deadline).await {
                 Ok(receipt) => receipt.verify(operation, &self.verifier, &server).await,
                 Err(failure) => Err(failure),
             };
-            self.verifier.observe_answer(&answer);
+            self.verifier.observe_answer(answer.as_ref());
             answer
         };
         let result = retry.repeat_attempts(&attempt).await;
@@ -173,7 +175,7 @@ impl Client {
         self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await
     }
 
-    async fn verify_status(
+    pub(crate) async fn verify_status(
         &self,
         server: &Server,
         query: TransferQuery,

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_api::limits::MAX_TIMEOUT_MS;
 use buttonwood_messages::chain::CALL_TIMEOUT;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
-use buttonwood_runtime::Backoff;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::failure::Failure;
@@ -17,6 +16,7 @@ use crate::server::Server;
 
 /// An attempt at a download may take this many times the deadline.
 const DOWNLOAD_TIMEOUT_FACTOR: u32 = 10;
+const CALL_AGE_PER_BACKOFF: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RetryPolicy {
@@ -32,13 +32,17 @@ impl Default for RetryPolicy {
         Self {
             deadline: Duration::from_secs(60),
             initial_backoff: Duration::from_millis(10),
-            max_backoff: Duration::from_millis(250),
+            max_backoff: Duration::from_secs(4),
             attempt_timeout: CALL_TIMEOUT + Duration::from_secs(5),
         }
     }
 }
 
 impl RetryPolicy {
+    /// Except after `OVERLOADED`, the backoff exceeds this only as a share of the call's age. So a failover
+    /// is noticed within this time, and a long outage within a tenth of its length.
+    pub const FAILOVER_BACKOFF: Duration = Duration::from_millis(250);
+
     /// One attempt, to one of the client's own URLs. Its error is returned unchanged.
     pub fn none() -> Self {
         Self::from_deadline(Duration::ZERO)
@@ -46,6 +50,23 @@ impl RetryPolicy {
 
     pub fn from_deadline(deadline: Duration) -> Self {
         Self { deadline, ..Self::default() }
+    }
+
+    /// Returns how long to wait after `error`, with jitter. It is at least the server's hint. The call
+    /// started `call_age` ago, and has been retried `retry_count` times.
+    pub fn compute_backoff(
+        &self,
+        error: &ApiError,
+        retry_count: u32,
+        call_age: Duration,
+    ) -> Duration {
+        let limit = match error.code {
+            ErrorCode::Overloaded => self.max_backoff,
+            _ => self.max_backoff.min(Self::FAILOVER_BACKOFF.max(call_age / CALL_AGE_PER_BACKOFF)),
+        };
+        let backoff = self.initial_backoff.saturating_mul(2u32.saturating_pow(retry_count));
+        let jitter = rand::random_range(0.5..1.0);
+        backoff.min(limit).mul_f64(jitter).max(error.get_retry_delay().mul_f64(0.5 + jitter))
     }
 
     fn allows_retries(&self) -> bool {
@@ -57,6 +78,48 @@ impl RetryPolicy {
         match self.allows_retries() {
             true => self.attempt_timeout.min(remaining_time),
             false => self.attempt_timeout,
+        }
+    }
+}
+
+/// What the attempts of one call tell their server about its deadline.
+#[derive(Clone, Copy)]
+pub(crate) struct CallLimits {
+    policy: RetryPolicy,
+    started_at: Instant,
+}
+
+/// A server takes no longer timeout, and a policy's may overflow.
+pub(crate) fn add_timeout(start: Instant, timeout: Duration) -> Instant {
+    start + timeout.min(Duration::from_millis(MAX_TIMEOUT_MS.into()))
+}
+
+/// Returns the `timeout_ms` of a request that is sent now.
+pub(crate) fn compute_timeout_ms(deadline: Instant) -> u32 {
+    deadline.saturating_duration_since(Instant::now()).as_millis() as u32
+}
+
+impl CallLimits {
+    fn get_attempt_timeout(self) -> Duration {
+        let remaining_time = self.policy.deadline.saturating_sub(self.started_at.elapsed());
+        self.policy.get_attempt_timeout(remaining_time)
+    }
+
+    /// Returns when an attempt that starts now is given up.
+    pub fn compute_attempt_deadline(self) -> Instant {
+        add_timeout(Instant::now(), self.get_attempt_timeout())
+    }
+
+    /// For an attempt that waits at the server: it leaves time for the answer.
+    pub fn compute_submission_deadline(self) -> Instant {
+        add_timeout(Instant::now(), CALL_TIMEOUT.min(self.get_attempt_timeout() / 4 * 3))
+    }
+
+    /// The same for an attempt that only waits. Without retries, it only looks.
+    pub fn compute_wait_deadline(self) -> Instant {
+        match self.policy.allows_retries() {
+            true => self.compute_submission_deadline(),
+            false => Instant::now(),
         }
     }
 }
@@ -128,7 +191,9 @@ pub(crate) struct Retry<'a> {
     caller: &'a Caller,
     chain: Option<ChainId>,
     started_at: Instant,
-    backoff: Backoff,
+    retry_count: u32,
+    /// Whether `NOT_CERTIFIED` means that the server has waited, so that it needs no longer backoff.
+    is_long_poll: bool,
     min_attempt_timeout: Duration,
     /// The URLs that answered `WRONG_CHAIN`, or named a sequencer that did.
     wrong_chain_urls: BTreeSet<String>,
@@ -136,8 +201,8 @@ pub(crate) struct Retry<'a> {
     redirecting_url: Option<String>,
     /// Explains more than the timeout of an attempt that the deadline cut short.
     last_error: Option<ApiError>,
-    /// Held from the first `OVERLOADED` until the call ends.
-    overload_permit: Option<OwnedSemaphorePermit>,
+    /// Whether the call has ignored one gateway's retry hint, because it went to another.
+    has_left_overloaded_server: bool,
 }
 
 impl<'a> Retry<'a> {
@@ -154,13 +219,22 @@ impl<'a> Retry<'a> {
             caller,
             chain,
             started_at,
-            backoff: Backoff::new(caller.policy.initial_backoff, caller.policy.max_backoff),
+            retry_count: 0,
+            is_long_poll: false,
             min_attempt_timeout: Duration::ZERO,
             wrong_chain_urls: BTreeSet::new(),
             redirecting_url: None,
             last_error: None,
-            overload_permit: None,
+            has_left_overloaded_server: false,
         }
+    }
+
+    pub fn for_long_poll(self) -> Self {
+        Self { is_long_poll: true, ..self }
+    }
+
+    pub fn get_limits(&self) -> CallLimits {
+        CallLimits { policy: self.caller.policy, started_at: self.started_at }
     }
 
     pub fn select_server(&self) -> Arc<Server> {
@@ -194,7 +268,10 @@ impl<'a> Retry<'a> {
         let limit =
             policy.get_attempt_timeout(self.get_remaining_time()).max(self.min_attempt_timeout);
         let (failure, is_past_deadline) = match timeout(limit, attempt).await {
-            Ok(Ok(output)) => return Ok(Some(output)),
+            Ok(Ok(output)) => {
+                routes.record_success(self.chain);
+                return Ok(Some(output));
+            }
             Ok(Err(failure)) => (failure, false),
             Err(_) => (report_timeout(server, limit), limit < policy.attempt_timeout),
         };
@@ -237,18 +314,31 @@ impl<'a> Retry<'a> {
             let probe = Box::pin(routes.leave_silent_servers());
             let _ = timeout(self.get_remaining_time(), probe).await;
         }
-        if error.code == ErrorCode::Overloaded && self.overload_permit.is_none() {
-            let permit = routes.get_retry_window(self.chain).acquire_owned();
-            let permit = timeout(self.get_remaining_time(), permit).await;
-            self.overload_permit = permit.ok().and_then(Result::ok);
+        sleep(self.take_backoff(server, &error).min(self.get_remaining_time())).await;
+        if error.code == ErrorCode::Overloaded {
+            let budget = routes.get_retry_budget(self.chain);
+            _ = timeout(self.get_remaining_time(), Box::pin(budget.wait_for_retry())).await;
         }
-        let delay = self.backoff.take_delay().mul_f64(rand::random_range(0.5..1.0));
-        sleep(delay.min(self.get_remaining_time())).await;
         if self.get_remaining_time().is_zero() {
             return Err(self.describe_deadline(error));
         }
         self.last_error = Some(error);
         Ok(())
+    }
+
+    fn take_backoff(&mut self, server: &Server, error: &ApiError) -> Duration {
+        if self.is_long_poll && error.code == ErrorCode::NotCertified {
+            self.retry_count = 0;
+        }
+        // The hint is about one gateway. If the next refuses too, all are probably overloaded.
+        let ignores_hint = error.is_server_overloaded
+            && self.select_server().url != server.url
+            && !std::mem::replace(&mut self.has_left_overloaded_server, true);
+        let without_hint = ignores_hint.then(|| ApiError { retry_after_ms: 0, ..error.clone() });
+        let (error, call_age) = (without_hint.as_ref().unwrap_or(error), self.started_at.elapsed());
+        let backoff = self.caller.policy.compute_backoff(error, self.retry_count, call_age);
+        self.retry_count = self.retry_count.saturating_add(1);
+        backoff
     }
 
     fn describe_deadline(&self, error: ApiError) -> ApiError {
@@ -257,5 +347,30 @@ impl<'a> Retry<'a> {
         // An unknown outcome is always retriable, even if the last server was of another chain.
         let code = if error.is_retriable() { error.code } else { ErrorCode::Unavailable };
         ApiError { code, message, ..error }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backoff_grows_to_seconds_under_overload_or_in_a_long_outage_and_obeys_the_hint() {
+        let unavailable = ApiError::new(ErrorCode::Unavailable, "");
+        let build_overload = |hint_ms| ApiError::from_overload("", Duration::from_millis(hint_ms));
+        for (error, retry_count, call_age_s, expected_ms) in [
+            (unavailable.clone(), 0, 0, 5..=10),
+            (unavailable.clone(), 9, 2, 125..=250),
+            (unavailable.clone(), 50, 20, 1_000..=2_000),
+            (unavailable, u32::MAX, 600, 2_000..=4_000),
+            (build_overload(1), 9, 2, 2_000..=4_000),
+            (build_overload(800), 0, 0, 800..=1_200),
+        ] {
+            let (policy, call_age) = (RetryPolicy::default(), Duration::from_secs(call_age_s));
+            for _ in 0..100 {
+                let backoff = policy.compute_backoff(&error, retry_count, call_age);
+                assert!(expected_ms.contains(&backoff.as_millis()), "{error:?}: {backoff:?}");
+            }
+        }
     }
 }

@@ -11,19 +11,15 @@ use buttonwood_runtime::Host;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::TrustRoots;
 use crate::failure::Failure;
 use crate::reachability::Prober;
+use crate::retry_budget::RetryBudget;
 use crate::server::Server;
 use crate::silence_detector::ServerList;
 
-/// Further calls to an overloaded chain wait their turn in the client. Otherwise the rate of retries
-/// grows with the backlog, until refusing them is all that the servers do. It equals a client's
-/// queue at a sequencer: with fewer, a backlog drains slower than the chain can settle it.
-const MAX_OVERLOAD_RETRIES: usize = 32_768;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routes {
@@ -46,7 +42,7 @@ struct State {
     /// The servers that the latest probe found silent. Never all of them.
     silent_indexes: Vec<usize>,
     /// Only for chains that have answered `OVERLOADED`.
-    retry_windows: HashMap<Option<ChainId>, Arc<Semaphore>>,
+    retry_budgets: HashMap<Option<ChainId>, Arc<RetryBudget>>,
 }
 
 #[derive(Clone)]
@@ -117,11 +113,16 @@ impl Routes {
         state.by_chain.clear();
     }
 
-    /// Returns the permits for the calls to `chain` that are retried after `OVERLOADED`.
-    pub fn get_retry_window(&self, chain: Option<ChainId>) -> Arc<Semaphore> {
+    /// Returns the budget of the calls to `chain` that are retried after `OVERLOADED`.
+    pub fn get_retry_budget(&self, chain: Option<ChainId>) -> Arc<RetryBudget> {
         let chain = chain.filter(|chain| (chain.0 as usize) < MAX_CHAINS);
-        let build_window = || Arc::new(Semaphore::new(MAX_OVERLOAD_RETRIES));
-        self.state.lock().retry_windows.entry(chain).or_insert_with(build_window).clone()
+        self.state.lock().retry_budgets.entry(chain).or_default().clone()
+    }
+
+    pub fn record_success(&self, chain: Option<ChainId>) {
+        if let Some(budget) = self.state.lock().retry_budgets.get(&chain) {
+            budget.record_success();
+        }
     }
 
     /// Returns whether a failure with `code` calls for [`Self::leave_silent_servers`]. A server that
@@ -168,7 +169,7 @@ impl Routes {
 
     /// Moves the route only if it still leads to `server`, so that concurrent failures move it once.
     pub fn record_failure(&self, chain: Option<ChainId>, server: &Arc<Server>, failure: &Failure) {
-        if !is_server_specific(failure.error.code)
+        if !(is_server_specific(failure.error.code) || failure.error.is_server_overloaded)
             || chain.is_some_and(|chain| chain.0 as usize >= MAX_CHAINS)
         {
             return;

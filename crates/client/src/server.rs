@@ -1,4 +1,4 @@
-//! One gateway or replica: a lazy HTTP/2 connection that reconnects, and its submit stream.
+//! One gateway or replica: a lazy HTTP/2 connection that reconnects, and its batched calls.
 
 use buttonwood_api::field::refuse_field;
 use buttonwood_api::proto::ButtonwoodClient;
@@ -16,6 +16,7 @@ use tower::{BoxError, Service, ServiceExt};
 
 use crate::TrustRoots;
 use crate::connector::{build_plain_connector, build_stub, connect_with_tls, get_host_and_port};
+use crate::credit_waits::CreditWaits;
 use crate::self_signed::OperatorKeyPin;
 use crate::silence_detector::{MonitoredStream, ServerList, SilenceDetector};
 use crate::submit_stream::SubmitStream;
@@ -29,6 +30,7 @@ pub(crate) struct Server {
     pub is_tls: bool,
     pub stub: Stub,
     pub submit_stream: SubmitStream,
+    pub credit_waits: CreditWaits,
     silent_until: watch::Sender<Instant>,
 }
 
@@ -116,7 +118,16 @@ impl Server {
                 )
             };
             let submit_stream = SubmitStream::new(stub.clone());
-            Self { url: url.into(), address, is_tls, stub, submit_stream, silent_until }
+            let credit_waits = CreditWaits::new(stub.clone());
+            Self {
+                url: url.into(),
+                address,
+                is_tls,
+                stub,
+                submit_stream,
+                credit_waits,
+                silent_until,
+            }
         }))
     }
 

@@ -1,4 +1,4 @@
-//! A receipt as the submit stream delivers it: its certificate is decoded and verified once for all
+//! A receipt as a stream delivers it: its certificate is decoded and verified once for all
 //! receipts that share it.
 
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use buttonwood_api::field::decode_field;
 use buttonwood_messages::chain::MAX_BATCH_OPERATIONS;
 use buttonwood_protocol::{
-    Certificate, Exit, Hash, OperationInclusion, OperationReceipt, SignedOperation,
+    Certificate, ClaimReceipt, Exit, Hash, OperationInclusion, OperationReceipt, SignedOperation,
 };
 use bytes::Bytes;
 
@@ -25,6 +25,12 @@ pub(crate) struct UnverifiedReceipt {
     pub inclusion: Inclusion,
 }
 
+pub(crate) struct UnverifiedCredit {
+    pub certificate: Arc<SharedCertificate>,
+    /// The rest of an encoded `ClaimReceipt`.
+    pub inclusion: Bytes,
+}
+
 pub(crate) enum Inclusion {
     Encoded(Bytes),
     Decoded(OperationInclusion),
@@ -34,6 +40,14 @@ impl SharedCertificate {
     pub fn decode(encoded: &[u8]) -> Result<Arc<Self>, Failure> {
         let certificate = accept_field(decode_field("certificate", encoded))?;
         Ok(Arc::new(Self { certificate, is_verified: AtomicBool::new(false) }))
+    }
+
+    async fn verify(&self, verifier: &Verifier, server: &Server) -> Result<(), Failure> {
+        if !self.is_verified.load(Ordering::Relaxed) {
+            verifier.verify(server, |keys, cache| self.certificate.verify(keys, cache)).await?;
+            self.is_verified.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Returns the inclusion of each exit in a group's `shared_exits`, or none if that is malformed.
@@ -59,17 +73,31 @@ impl UnverifiedReceipt {
         verifier: &Verifier,
         server: &Server,
     ) -> Result<OperationReceipt, Failure> {
-        let SharedCertificate { certificate, is_verified } = &*self.certificate;
         let inclusion = match self.inclusion {
             Inclusion::Encoded(bytes) => accept_field(decode_field("inclusions", &bytes))?,
             Inclusion::Decoded(inclusion) => inclusion,
         };
-        let receipt = OperationReceipt { certificate: certificate.clone(), inclusion };
+        let receipt =
+            OperationReceipt { certificate: self.certificate.certificate.clone(), inclusion };
         check_match(receipt.is_for(operation) && receipt.is_in_header(), "the receipt")?;
-        if !is_verified.load(Ordering::Relaxed) {
-            verifier.verify(server, |keys, cache| certificate.verify(keys, cache)).await?;
-            is_verified.store(true, Ordering::Relaxed);
-        }
+        self.certificate.verify(verifier, server).await.map(|()| receipt)
+    }
+}
+
+impl UnverifiedCredit {
+    /// Returns the receipt if it proves that exactly `expected` is credited on its destination.
+    pub async fn verify(
+        self,
+        expected: &Exit,
+        verifier: &Verifier,
+        server: &Server,
+    ) -> Result<ClaimReceipt, Failure> {
+        let (exit, claim_index, proof) = accept_field(decode_field("inclusions", &self.inclusion))?;
+        let certificate = self.certificate.certificate.clone();
+        let receipt = ClaimReceipt { certificate, exit, claim_index, proof };
+        let is_match = exit == *expected && receipt.certificate.header.chain == exit.destination;
+        check_match(is_match, "the claim receipt")?;
+        verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await?;
         Ok(receipt)
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use crate::Client;
 use crate::failure::Failure;
 use crate::operations::encode_operation;
-use crate::retry::report_timeout;
+use crate::retry::{add_timeout, report_timeout};
 use crate::server::Server;
 use crate::submit_stream::{Reply, SubmitResult};
 
@@ -110,7 +110,9 @@ impl<T> Submitter<T> {
         let attempt = self.pending.entry(key).insert_entry(attempt);
         match encoded {
             Ok(encoded) => {
-                let queueing = attempt.get().server.submit_stream.queue_operation(encoded, reply);
+                let deadline = add_timeout(started_at, self.attempt_timeout);
+                let queueing =
+                    attempt.get().server.submit_stream.queue_operation(encoded, deadline, reply);
                 run_with_timeout(started_at, self.attempt_timeout, queueing).await;
             }
             Err(error) => reply.send(Err(Failure::from_error(error))),
@@ -156,15 +158,17 @@ impl<T> Submitter<T> {
         let verification = async { result?.verify(operation, &self.client.verifier, server).await };
         let result = run_with_timeout(*started_at, limit, verification).await;
         let result = result.unwrap_or_else(|| Err(report_timeout(server, limit)));
-        self.client.verifier.observe_answer(&result);
+        self.client.verifier.observe_answer(result.as_ref());
+        let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
         if let Err(failure) = &result {
-            let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
             self.client.observe_refusal(operation.operation.transfer_id, &failure.error);
             caller.observe_failure(chain, server, *started_at, failure);
             caller.routes.record_failure(chain, server, failure);
             if failure.is_server_down {
                 caller.routes.spawn_probe();
             }
+        } else {
+            caller.routes.record_success(chain);
         }
         (attempt, result)
     }

@@ -90,7 +90,7 @@ impl Verifier {
 
     /// Discards the clock reading if `answer` suggests that checkpoint time has stepped forward, or
     /// that this machine was suspended.
-    pub fn observe_answer(&self, answer: &Result<OperationReceipt, Failure>) {
+    pub fn observe_answer(&self, answer: Result<&OperationReceipt, &Failure>) {
         self.clock.lock().take_if(|reading| match answer {
             Ok(receipt) => {
                 let time_ms = receipt.certificate.inclusion.get_checkpoint().time_ms;

@@ -8,6 +8,9 @@ use buttonwood_messages::chain::{ChainReply, ClientRequest};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, Genesis, NodeId, Registry};
 use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
 
 /// Every future completes within a bounded time.
 pub trait Backend: Send + Sync + 'static {
@@ -19,6 +22,16 @@ pub trait Backend: Send + Sync + 'static {
         replica_index: Option<u8>,
         request: ClientRequest,
     ) -> BoxFuture<'_, Result<ChainReply, ApiError>>;
+
+    /// Makes up to `MAX_BATCH_CALLS` calls to the sequencer of `chain`, each with the deadline of its
+    /// admission. It yields each call's index once, with its reply, as soon as that exists.
+    fn call_batch(
+        &self,
+        chain: ChainId,
+        calls: Vec<(ClientRequest, Instant)>,
+    ) -> BoxStream<'_, (usize, Result<ChainReply, ApiError>)> {
+        call_separately(self, chain, calls)
+    }
 
     /// Returns the connections to the checkers and the aggregator, if this server is a gateway.
     fn get_hub_context(&self) -> Option<&NodeContext> {
@@ -42,4 +55,15 @@ pub trait Backend: Send + Sync + 'static {
     fn list_nodes(&self) -> Vec<NodeId>;
 
     fn get_public_address(&self, node: NodeId) -> Option<String>;
+}
+
+/// [`Backend::call_batch`] for a chain that needs no message.
+pub(crate) fn call_separately(
+    backend: &(impl Backend + ?Sized),
+    chain: ChainId,
+    calls: Vec<(ClientRequest, Instant)>,
+) -> BoxStream<'_, (usize, Result<ChainReply, ApiError>)> {
+    let start_call =
+        |(index, (call, _))| backend.call_chain(chain, None, call).map(move |reply| (index, reply));
+    FuturesUnordered::from_iter(calls.into_iter().enumerate().map(start_call)).boxed()
 }

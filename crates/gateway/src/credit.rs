@@ -4,13 +4,23 @@
 //! throughput. So after one refusal the gateway refuses the excess itself, and probes for more room as
 //! calls succeed. See `journal/batching-policy.md`.
 
+use std::collections::BTreeMap;
+
+use buttonwood_messages::chain::ClientId;
+use buttonwood_protocol::ChainId;
+use parking_lot::Mutex;
+
 /// A client with fewer items in flight adds little to an overload.
 const MIN_LIMIT: usize = 1_024;
 /// The limit grows by one for this many items that the chain has answered.
 const ITEMS_PER_INCREASE: usize = 4;
 
+/// Holds only the pairs that have items in flight.
 #[derive(Default)]
-pub(crate) struct Credit {
+pub(crate) struct Credits(Mutex<BTreeMap<(ClientId, ChainId), Credit>>);
+
+#[derive(Default)]
+struct Credit {
     item_count: usize,
     /// `None` until the chain refuses a call.
     limit: Option<usize>,
@@ -20,6 +30,25 @@ pub(crate) enum CallOutcome {
     Answered,
     Overloaded,
     Failed,
+}
+
+impl Credits {
+    pub fn try_take_items(
+        &self,
+        pair: (ClientId, ChainId),
+        item_count: usize,
+    ) -> Result<(), usize> {
+        self.0.lock().entry(pair).or_default().try_take_items(item_count)
+    }
+
+    pub fn return_items(&self, pair: (ClientId, ChainId), item_count: usize, outcome: CallOutcome) {
+        let mut credits = self.0.lock();
+        let credit = credits.get_mut(&pair).expect("the items were taken");
+        credit.return_items(item_count, outcome);
+        if credit.item_count == 0 {
+            credits.remove(&pair);
+        }
+    }
 }
 
 impl Credit {

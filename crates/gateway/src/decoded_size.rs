@@ -3,7 +3,7 @@
 //!
 //! A list above its limit is refused before any wait, so it counts only up to that limit.
 
-use buttonwood_api::limits::{MAX_REQUEST_CLAIMS, MAX_REQUEST_OPERATIONS};
+use buttonwood_api::limits::{MAX_REQUEST_CLAIMS, MAX_REQUEST_OPERATIONS, MAX_REQUEST_WAITS};
 use buttonwood_api::proto;
 use buttonwood_messages::batch_receipts::MAX_PROVEN_ITEMS;
 use buttonwood_messages::chain::MAX_BATCH_WALLETS;
@@ -31,6 +31,11 @@ pub(crate) fn measure_operations(request: &proto::SubmitBatchRequest) -> usize {
 
 pub(crate) fn measure_claims(request: &proto::ClaimBatchRequest) -> usize {
     request.claims.len().min(MAX_REQUEST_CLAIMS) * BATCH_ITEM_BYTES
+}
+
+pub(crate) fn measure_transfers(request: &proto::WaitForSettlementRequest) -> usize {
+    // Each has a read's future, and then a receipt.
+    request.transfers.len().min(MAX_REQUEST_WAITS) * 4 * BATCH_ITEM_BYTES
 }
 
 pub(crate) fn measure_wallets(request: &proto::GetBalancesRequest) -> usize {

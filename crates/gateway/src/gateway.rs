@@ -13,10 +13,12 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
 use buttonwood_runtime::SharedFetch;
 use buttonwood_transport::Directory;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::admission::{Admission, CallKind, Permit};
 use crate::chain_search::Searches;
-use crate::coalescer::Coalescer;
+use crate::chain_streams::{ChainStreams, Lane};
+use crate::credit::Credits;
 use crate::hub::Hub;
 use crate::network::MIN_STATUS_INTERVAL;
 use crate::replica_reports::ReplicaReportCache;
@@ -37,7 +39,8 @@ pub(crate) type CallResult<T> = Result<T, proto::Error>;
 pub(crate) struct Gateway {
     pub backend: Arc<dyn Backend>,
     pub admission: Admission,
-    pub coalescer: Coalescer,
+    pub streams: ChainStreams,
+    pub credits: Credits,
     pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
     pub searches: Searches,
@@ -58,12 +61,13 @@ pub(crate) fn refuse_reply(chain: ChainId) -> proto::Error {
 }
 
 impl Gateway {
-    pub fn new(backend: Arc<dyn Backend>, settings: GatewaySettings) -> Self {
+    pub fn new(backend: Arc<dyn Backend>, settings: GatewaySettings) -> Arc<Self> {
         let admission = Admission::new(settings);
-        Self {
+        Arc::new_cyclic(|gateway| Self {
             backend,
             admission,
-            coalescer: Coalescer::default(),
+            streams: ChainStreams::new(gateway.clone()),
+            credits: Credits::default(),
             chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
             searches: Searches::default(),
@@ -72,7 +76,7 @@ impl Gateway {
             survey: Default::default(),
             hub: Hub::default(),
             tls_certificate: OnceLock::new(),
-        }
+        })
     }
 
     /// Admits the read `call` as `item_count` items and sends it to the sequencer of `chain`.
@@ -112,20 +116,32 @@ impl Gateway {
         replica_index: Option<u8>,
         call: C,
     ) -> CallResult<C::Output> {
-        self.check_chain(chain).await?;
-        if self.backend.get_registry().lacks_replicas(chain) {
-            let message =
-                format!("chain {chain} runs other software, so this API does not serve it");
-            return Err(ApiError::new(ErrorCode::NotFound, message).into());
-        }
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        self.forward_call_until(client, chain, replica_index, deadline, call).await
+    }
+
+    /// [`Self::forward_call`] with the `deadline` of the call's admission at the chain.
+    pub async fn forward_call_until<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        replica_index: Option<u8>,
+        deadline: Instant,
+        call: C,
+    ) -> CallResult<C::Output> {
+        self.check_served_chain(chain).await?;
         let request = ClientRequest { client, request: call.into() };
         let is_claim_read = matches!(
             request.request,
             ChainRequest::GetExitStatus(_)
                 | ChainRequest::GetClaim(_)
                 | ChainRequest::ProveCredits(_)
+                | ChainRequest::WaitForCredits(_)
         );
-        let reply = self.backend.call_chain(chain, replica_index, request).await;
+        let reply = match Lane::from_request(&request.request).filter(|_| replica_index.is_none()) {
+            Some(lane) => self.streams.call_chain((chain, lane), request, deadline).await,
+            None => self.backend.call_chain(chain, replica_index, request).await,
+        };
         let reply = reply.map_err(|error| {
             let is_misrouted = error.code == ErrorCode::WrongChain && self.is_replica();
             if !is_claim_read || error.is_retriable() || is_misrouted {
@@ -136,10 +152,28 @@ impl Gateway {
             let message = format!("chain {chain} did not give a claim's status: {error}");
             ApiError::new(ErrorCode::Unavailable, message)
         });
+        self.accept_reply::<C>(chain, reply)
+    }
+
+    pub fn accept_reply<C: Call<ChainRequest, ChainReply>>(
+        &self,
+        chain: ChainId,
+        reply: Result<ChainReply, ApiError>,
+    ) -> CallResult<C::Output> {
         let reply =
             reply.inspect_err(|error| self.chain_errors.add_count(error.code.get_name(), 1));
         let reply = reply.map_err(|error| self.describe_error(chain, error))?;
         C::extract_output(reply).ok_or_else(|| refuse_reply(chain))
+    }
+
+    pub async fn check_served_chain(&self, chain: ChainId) -> Result<(), ApiError> {
+        self.check_chain(chain).await?;
+        if self.backend.get_registry().lacks_replicas(chain) {
+            let message =
+                format!("chain {chain} runs other software, so this API does not serve it");
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        }
+        Ok(())
     }
 
     /// `UNKNOWN_CHAIN` is final, so it needs a registry that is known to be the latest.

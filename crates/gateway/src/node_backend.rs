@@ -5,16 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, GetNetworkStatus, NetworkStatus};
-use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientRequest};
+use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
 use buttonwood_transport::{GroupClient, RpcClient};
+use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::Backend;
+use crate::backend::call_separately;
 use crate::clients::qualify_client_id;
+use crate::remote_batch::run_remote_batch;
 
 /// Leaves time for a reply that the chain sends at its own timeout.
 const SEQUENCER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_secs(1));
@@ -42,6 +47,13 @@ impl NodeBackend {
         Self { local: Some((chain, call)), ..Self::new_routed(context) }
     }
 
+    fn qualify_client(&self, client: ClientId) -> ClientId {
+        match self.context.endpoint.get_node_id() {
+            NodeId::Gateway(index) => qualify_client_id(client, index),
+            _ => client,
+        }
+    }
+
     async fn call_remote(
         &self,
         chain: ChainId,
@@ -49,9 +61,7 @@ impl NodeBackend {
         mut request: ClientRequest,
     ) -> Result<ChainReply, ApiError> {
         let endpoint = &self.context.endpoint;
-        if let NodeId::Gateway(index) = endpoint.get_node_id() {
-            request.client = qualify_client_id(request.client, index);
-        }
+        request.client = self.qualify_client(request.client);
         let reply = match replica {
             Some(node) => {
                 let connect = || RpcClient::new(endpoint, node);
@@ -95,6 +105,23 @@ impl Backend for NodeBackend {
         let target = replica.map_or(format!("chain {chain}"), |replica| replica.to_string());
         let message = format!("this server is {node}, but the call needs {target}; use a gateway");
         Box::pin(std::future::ready(Err(ApiError::new(ErrorCode::WrongChain, message))))
+    }
+
+    fn call_batch(
+        &self,
+        chain: ChainId,
+        mut calls: Vec<(ClientRequest, Instant)>,
+    ) -> BoxStream<'_, (usize, Result<ChainReply, ApiError>)> {
+        if self.local.is_some() {
+            return call_separately(self, chain, calls);
+        }
+        calls.iter_mut().for_each(|(call, _)| call.client = self.qualify_client(call.client));
+        run_remote_batch(calls, move |batch| {
+            // The chain charges each call to its own client.
+            let call = ClientRequest { client: ClientId(0), request: batch.into() };
+            self.call_remote(chain, None, call)
+        })
+        .boxed()
     }
 
     fn get_hub_context(&self) -> Option<&NodeContext> {

@@ -58,7 +58,7 @@ impl ApiServer {
         tls: Option<Arc<Tls>>,
         is_replica: bool,
     ) -> Arc<Self> {
-        let gateway = Arc::new(Gateway::new(backend, settings.clone()));
+        let gateway = Gateway::new(backend, settings.clone());
         Arc::new(Self {
             rpc: build_rpc_service(gateway.clone()),
             cors: build_cors_layer(&settings.allowed_origins).expect("the settings are valid"),

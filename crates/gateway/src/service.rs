@@ -14,6 +14,7 @@ use connectrpc::{
 use futures::{StreamExt, TryStreamExt};
 
 use crate::clients::{Client, Reservation};
+use crate::deadlines::{Deadlines, TimedRequest};
 use crate::decoded_size;
 use crate::gateway::Gateway;
 use crate::transfer_page::EncodedPage;
@@ -75,9 +76,10 @@ fn reserve_bytes(client: &Client, byte_count: usize) -> Result<Reservation, Conn
     Ok(reservation)
 }
 
-/// A request with long lists names the function of [`decoded_size`] that measures them.
+/// A request with long lists names the function of [`decoded_size`] that measures them. A handler
+/// that is followed by `(deadlines)` also gets those.
 macro_rules! forward_unary_calls {
-    ($($method:ident($request:ident) -> $response:ident = $handler:ident $(, $measure:ident)?;)*) => {$(
+    ($($method:ident($request:ident) -> $response:ident = $handler:ident $(($deadlines:ident))? $(, $measure:ident)?;)*) => {$(
         async fn $method(
             &self,
             context: RequestContext,
@@ -85,7 +87,8 @@ macro_rules! forward_unary_calls {
         ) -> ServiceResult<proto::$response> {
             let (client, request) = (get_client(&context), request.to_owned_message());
             $(let _reservation = reserve_bytes(client, decoded_size::$measure(&request))?;)?
-            let response = self.0.$handler(client.id, request).await;
+            $(let $deadlines = Deadlines::new(request.get_timeout_ms(), context.time_remaining());)?
+            let response = self.0.$handler(client.id, request $(, $deadlines)?).await;
             response.map(Response::new).map_err(to_connect_error)
         }
     )*};
@@ -110,18 +113,21 @@ macro_rules! forward_subscriptions {
 #[allow(refining_impl_trait, reason = "the handlers return concrete messages")]
 impl proto::Buttonwood for ApiService {
     forward_unary_calls! {
-        withdraw(WithdrawRequest) -> SubmitResponse = submit, measure_withdrawal;
-        transfer(TransferRequest) -> SubmitResponse = submit;
-        create_token(CreateTokenRequest) -> SubmitResponse = submit;
-        mint_token(MintTokenRequest) -> SubmitResponse = submit;
-        submit(Operation) -> SubmitResponse = submit, measure_operation;
-        submit_batch(SubmitBatchRequest) -> SubmitBatchResponse = submit_batch, measure_operations;
+        withdraw(WithdrawRequest) -> SubmitResponse = submit_readable(deadlines), measure_withdrawal;
+        transfer(TransferRequest) -> SubmitResponse = submit_readable(deadlines);
+        create_token(CreateTokenRequest) -> SubmitResponse = submit_readable(deadlines);
+        mint_token(MintTokenRequest) -> SubmitResponse = submit_readable(deadlines);
+        submit(Operation) -> SubmitResponse = submit(deadlines), measure_operation;
+        submit_batch(SubmitBatchRequest) -> SubmitBatchResponse
+            = submit_batch(deadlines), measure_operations;
         get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof;
         claim(ClaimRequest) -> ClaimResponse = claim;
         claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch, measure_claims;
         is_claimed(IsClaimedRequest) -> IsClaimedResponse = is_claimed;
         get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
             = get_transfer_status;
+        wait_for_settlement(WaitForSettlementRequest) -> WaitForSettlementResponse
+            = wait_for_settlement(deadlines), measure_transfers;
         get_receipt(GetReceiptRequest) -> GetReceiptResponse = get_receipt;
         prove_operations(ProveOperationsRequest) -> BatchReceiptsResponse
             = prove_operations, measure_transfer_ids;
@@ -161,6 +167,17 @@ impl proto::Buttonwood for ApiService {
     forward_subscriptions! {
         subscribe_exits = Exits;
         subscribe_credits = Credits;
+    }
+
+    async fn wait_for_credits(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, proto::WaitForCreditsRequest>,
+    ) -> ServiceResult<ServiceStream<proto::WaitForCreditsResponse>> {
+        let (client, request) = (get_client(&context).id, request.to_owned_message());
+        let deadlines = Deadlines::new(request.timeout_ms, context.time_remaining());
+        let responses = self.0.clone().wait_for_credits(client, request, deadlines);
+        Ok(Response::stream(responses.map_err(to_connect_error)?.map(Ok)))
     }
 
     async fn submit_stream(

@@ -5,10 +5,10 @@
 
 use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::chain::{ClientId, GetExitStatus, GetOperation, OperationStatus};
-use buttonwood_protocol::{Exit, OperationReceipt};
+use buttonwood_protocol::{ChainId, Exit};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::admission::Permit;
 use crate::chain_search::CHAIN_TIMEOUT;
@@ -16,6 +16,9 @@ use crate::gateway::{CallResult, Gateway};
 
 /// An output's future and its claim receipt take about twice the memory of an item.
 const ITEMS_PER_OUTPUT: usize = 2;
+/// The source's receipt proves this stage.
+pub(crate) const UNANSWERED_OUTPUT: OutputStatus =
+    OutputStatus::ExitCertified(ClaimWait::UnansweredDestination);
 
 impl Gateway {
     pub async fn get_transfer_status(
@@ -24,49 +27,66 @@ impl Gateway {
         request: proto::GetTransferStatusRequest,
     ) -> CallResult<proto::GetTransferStatusResponse> {
         let allows_partial = request.allow_partial;
-        let TransferQuery { source, sender, transfer_id, valid_until_ms } = request.try_into()?;
-        let call = GetOperation { sender, transfer_id };
-        let status = self.call_chain(client, source, 1, call).await?;
-        let status = match status {
+        let mut status = self.get_source_status(client, request.try_into()?).await?;
+        if let TransferStatus::Certified { receipt, outputs } = &mut status {
+            let is_over_quota = receipt.certificate.inclusion.is_over_quota;
+            let read_output = |exit| async move {
+                if !allows_partial {
+                    return self.get_output_status(client, exit, is_over_quota).await;
+                }
+                let deadline = Instant::now() + CHAIN_TIMEOUT;
+                Ok(self.get_partial_output_status(client, exit, is_over_quota, deadline).await)
+            };
+            let exits = receipt.get_exits();
+            let reads = exits.iter().map(|exit| (exit.destination, read_output(*exit))).collect();
+            *outputs = self.join_destination_reads(client, exits.len(), reads).await?;
+        }
+        Ok((&status).into())
+    }
+
+    /// A certified status has no outputs yet.
+    pub async fn get_source_status(
+        &self,
+        client: ClientId,
+        TransferQuery { source, sender, transfer_id, valid_until_ms }: TransferQuery,
+    ) -> CallResult<TransferStatus> {
+        Ok(match self.call_chain(client, source, 1, GetOperation { sender, transfer_id }).await? {
             OperationStatus::Unknown { certified_timestamp_ms } => match valid_until_ms {
                 Some(time_ms) if time_ms < certified_timestamp_ms => TransferStatus::Expired,
                 _ => TransferStatus::Unknown,
             },
             OperationStatus::Committed { height } => TransferStatus::Committed { height },
-            OperationStatus::Certified(receipt) if allows_partial => {
-                return self.get_partial_status(client, receipt).await;
-            }
             OperationStatus::Certified(receipt) => {
-                let read_output = |exit| self.get_output_status(client, &receipt, exit);
-                let outputs = self.read_outputs(client, receipt.get_exits(), read_output).await?;
-                TransferStatus::Certified { receipt, outputs }
+                TransferStatus::Certified { receipt, outputs: Vec::new() }
             }
-        };
-        Ok((&status).into())
+        })
     }
 
-    /// Runs `read_output` for all of `exits` at once. Until the last has ended, they all count toward the
-    /// share of the first unanswered one's destination, so a stalled chain fills no other's share.
-    async fn read_outputs<T, F: Future<Output = CallResult<T>>>(
+    /// Runs all `reads` at once. Until the last has ended, their `output_count` outputs all count toward
+    /// the share of the first unanswered one's destination, so a stalled chain fills no other's share.
+    pub async fn join_destination_reads<T>(
         &self,
         client: ClientId,
-        exits: &[Exit],
-        read_output: impl Fn(Exit) -> F,
+        output_count: usize,
+        mut reads: Vec<(ChainId, impl Future<Output = CallResult<T>>)>,
     ) -> CallResult<Vec<T>> {
-        if let [exit] = exits {
-            // The read of a single output counts itself.
-            return Ok(vec![read_output(*exit).await?]);
+        if reads.len() == 1 {
+            // A single read counts itself.
+            let (_, read) = reads.remove(0);
+            drop(reads);
+            return Ok(vec![read.await?]);
         }
-        let start_read =
-            |(index, exit): (usize, &Exit)| read_output(*exit).map(move |it| (index, it));
-        let mut reads = FuturesUnordered::from_iter(exits.iter().enumerate().map(start_read));
-        let mut outputs = Vec::from_iter(exits.iter().map(|_| None));
+        let destinations = Vec::from_iter(reads.iter().map(|(destination, _)| *destination));
+        let reads = reads.into_iter().enumerate();
+        let mut reads: FuturesUnordered<_> =
+            reads.map(|(index, (_, read))| read.map(move |output| (index, output))).collect();
+        let mut outputs = Vec::from_iter(destinations.iter().map(|_| None));
         let mut permit = None::<Permit>;
-        for (first_index, &Exit { destination, .. }) in exits.iter().enumerate() {
+        for (first_index, destination) in destinations.into_iter().enumerate() {
             while outputs[first_index].is_none() {
                 permit.take_if(|permit| permit.chain != destination);
                 if permit.is_none() {
-                    let item_count = ITEMS_PER_OUTPUT * exits.len();
+                    let item_count = ITEMS_PER_OUTPUT * output_count;
                     permit = Some(self.admission.try_acquire(client, destination, item_count)?);
                 }
                 let (index, output) = reads.next().await.expect("each output has a read");
@@ -76,42 +96,35 @@ impl Gateway {
         Ok(outputs.into_iter().flatten().collect())
     }
 
-    async fn get_partial_status(
+    pub async fn get_partial_output_status(
         &self,
         client: ClientId,
-        receipt: OperationReceipt,
-    ) -> CallResult<proto::GetTransferStatusResponse> {
-        let read_output = |exit| {
-            timeout(CHAIN_TIMEOUT, self.get_output_status(client, &receipt, exit))
-                .map(|answer| Ok(answer.ok().and_then(Result::ok)))
-        };
-        let answers = self.read_outputs(client, receipt.get_exits(), read_output).await?;
-        // The receipt proves this stage. What the output waits for is replaced below.
-        let placeholder = OutputStatus::ExitCertified(ClaimWait::AutomaticDelivery);
-        let outputs =
-            answers.iter().map(|answer| answer.as_ref().unwrap_or(&placeholder)).cloned().collect();
-        let mut response =
-            proto::GetTransferStatusResponse::from(&TransferStatus::Certified { receipt, outputs });
-        for (output, answer) in response.outputs.iter_mut().zip(answers) {
-            if answer.is_none() {
-                output.waiting_for = proto::WaitingFor::WAITING_FOR_UNANSWERED_DESTINATION.into();
-                response.waiting_for = output.waiting_for;
-            }
+        exit: Exit,
+        is_over_quota: bool,
+        deadline: Instant,
+    ) -> OutputStatus {
+        let answer =
+            timeout_at(deadline, self.get_output_status(client, exit, is_over_quota)).await;
+        match answer {
+            // A recovery has voided the exit since its source was read, or the destination lies.
+            Ok(Ok(OutputStatus::Settled(credit))) if credit.exit != exit => UNANSWERED_OUTPUT,
+            Ok(Ok(status)) => status,
+            _ => UNANSWERED_OUTPUT,
         }
-        Ok(response)
     }
 
     async fn get_output_status(
         &self,
         client: ClientId,
-        receipt: &OperationReceipt,
         exit: Exit,
+        is_over_quota: bool,
     ) -> CallResult<OutputStatus> {
-        self.check_chain(exit.destination).await?;
-        if self.backend.get_registry().lacks_replicas(exit.destination) {
+        let destination = exit.destination;
+        self.check_chain(destination).await?;
+        if self.backend.get_registry().lacks_replicas(destination) {
             return Ok(OutputStatus::ExitCertified(ClaimWait::ExternalDestination));
         }
-        let status = self.call_chain(client, exit.destination, 1, GetExitStatus { exit }).await?;
-        Ok(OutputStatus::new(&exit, receipt.certificate.inclusion.is_over_quota, status))
+        let status = self.call_chain(client, destination, 1, GetExitStatus { exit }).await?;
+        Ok(OutputStatus::new(&exit, is_over_quota, status))
     }
 }

@@ -18,6 +18,8 @@ use bytes::Bytes;
 
 use crate::batch_receipts::{ProveCredits, ProveOperations, ProvenItems};
 use crate::call::define_calls;
+use crate::call_batch::{BatchedReply, CallBatch, MAX_BATCH_CALLS};
+use crate::credit_waits::{MAX_WAITED_EXITS, WaitForCredits, WaitOutcome};
 use crate::health::{DeliveryReport, FindGapStart, GetDeliveryReport};
 use crate::listing::{
     BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, ExitDestinations,
@@ -103,6 +105,10 @@ define_calls! {
     ContinueTransfers -> Vec<EpochTransfers>,
     FindGapStart -> Position,
     SearchExitDestinations -> ExitDestinations,
+    WaitForCredits -> #[borsh(deserialize_with = "read_list::<MAX_WAITED_EXITS, _, _>")]
+        Vec<(u16, WaitOutcome)>,
+    CallBatch -> #[borsh(deserialize_with = "read_list::<MAX_BATCH_CALLS, _, _>")]
+        Vec<BatchedReply>,
 }
 
 impl ChainReply {

@@ -3,8 +3,10 @@
 pub mod aggregator;
 pub mod batch_receipts;
 mod call;
+pub mod call_batch;
 pub mod chain;
 pub mod checker;
+pub mod credit_waits;
 mod error;
 pub mod health;
 pub mod listing;

@@ -47,7 +47,7 @@ fn truncate_text(text: String) -> String {
 
 impl ChainRequest {
     /// Returns a size that no honest reply exceeds.
-    pub(crate) fn compute_max_reply_bytes(&self) -> usize {
+    pub fn compute_max_reply_bytes(&self) -> usize {
         let measure_receipt =
             |exit_count: usize| MAX_CERTIFICATE_BYTES + exit_count.max(2) * MAX_PROVEN_EXIT_BYTES;
         let variable_bytes = match self {
@@ -56,6 +56,8 @@ impl ChainRequest {
                 operations.map(|signed| measure_receipt(signed.operation.get_outputs().len())).sum()
             }
             Self::SubmitClaim(call) => call.bundle.exits.len() * measure_receipt(1),
+            Self::WaitForCredits(call) => call.exits.len() * measure_receipt(1),
+            Self::CallBatch(batch) => return BASE_REPLY_BYTES + batch.max_reply_bytes,
             Self::GetBalances(call) if call.token.is_some() => 32 * call.wallets.len(),
             Self::GetBalances(_) => 32 * MAX_REPLY_BALANCES,
             Self::ListCertificates(call) => call.max_count as usize * MAX_CERTIFICATE_BYTES,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_protocol::limits::MAX_WITNESS_BYTES;
 use buttonwood_protocol::{Attestation, GroupId, Height, HubAuthorization, NodeId};
-use buttonwood_transport::{LeaderService, Redirect, Service};
+use buttonwood_transport::{LeaderService, Redirect, ResponseSink, Service};
 
 use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, AggregatorService};
 use crate::chain::{
@@ -85,6 +85,20 @@ impl Service for ChainService {
 
     fn compute_max_response_bytes(call: &ClientRequest) -> usize {
         call.request.compute_max_reply_bytes()
+    }
+
+    fn get_partial_sink(call: &ClientRequest) -> Option<ResponseSink<Self::Response>> {
+        let ChainRequest::CallBatch(batch) = &call.request else { return None };
+        batch.sink.clone()
+    }
+
+    fn attach_partial_sink(
+        call: &mut ClientRequest,
+        create_sink: impl FnOnce() -> ResponseSink<Self::Response>,
+    ) {
+        if let ChainRequest::CallBatch(batch) = &mut call.request {
+            batch.sink = Some(create_sink());
+        }
     }
 
     fn get_series_key(call: &ClientRequest) -> Option<u128> {

@@ -40,6 +40,10 @@ pub enum Target {
     Replica(u8),
     /// The public API of a random gateway.
     Gateway,
+    /// The same, with a timeout. A single operation, or a read of one, also waits for its settlement.
+    WaitingGateway {
+        timeout_ms: u32,
+    },
 }
 
 #[derive(Clone)]
@@ -149,7 +153,11 @@ impl Client {
                 connections.replicas[usize::from(index)].call(&request, CALL_TIMEOUT).await
             }
             Target::Gateway => {
-                Ok(self.call_gateway(chain, &request.request, &mut implied_calls).await)
+                Ok(self.call_gateway(chain, &request.request, None, &mut implied_calls).await)
+            }
+            Target::WaitingGateway { timeout_ms } => {
+                let (request, timeout_ms) = (&request.request, Some(timeout_ms));
+                Ok(self.call_gateway(chain, request, timeout_ms, &mut implied_calls).await)
             }
         };
         let result =
@@ -245,7 +253,9 @@ impl Client {
                 let reply = replica.call(&GetNetworkStatus.into(), CALL_TIMEOUT).await;
                 reply.ok().and_then(Result::ok).and_then(GetNetworkStatus::extract_output)
             }
-            Target::Gateway => self.fetch_public_network_status().await.ok(),
+            Target::Gateway | Target::WaitingGateway { .. } => {
+                self.fetch_public_network_status().await.ok()
+            }
         };
         if let Some(status) = status {
             self.history.lock().record_network_status(start, &status);

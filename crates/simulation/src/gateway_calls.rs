@@ -12,7 +12,8 @@ use buttonwood_api::listing::{
     describe_entry_kind, describe_order, format_page_token, parse_history_token,
 };
 use buttonwood_api::{
-    NetworkHealth, OutputStatus, TransferQuery, TransferStatus, convert_connect_error, proto,
+    ClaimWait, NetworkHealth, OutputStatus, TransferQuery, TransferStatus, convert_connect_error,
+    proto,
 };
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{
@@ -44,6 +45,24 @@ fn report_unavailable(cause: impl Display) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, cause)
 }
 
+/// Returns the receipt. Each output's status is a read of its destination, unless that did not answer.
+fn record_outputs(status: TransferStatus, implied_calls: &mut ImpliedCalls) -> OperationReceipt {
+    let TransferStatus::Certified { receipt, outputs } = status else {
+        panic!("expected a certified status, got {status:?}");
+    };
+    for (&exit, output) in receipt.get_exits().iter().zip(outputs) {
+        let status = match output {
+            OutputStatus::ExitCertified(ClaimWait::UnansweredDestination) => continue,
+            OutputStatus::ExitCertified(_) => ExitStatus::Unclaimed { hold: None },
+            OutputStatus::ClaimCommitted { height } => ExitStatus::Committed { height },
+            OutputStatus::Settled(receipt) => ExitStatus::Claimed(receipt),
+        };
+        let (request, reply) = (GetExitStatus { exit }.into(), ChainReply::GetExitStatus(status));
+        implied_calls.push((exit.destination, request, reply));
+    }
+    receipt
+}
+
 impl Client {
     /// # Panics
     /// If this module has no public call for `request`.
@@ -51,17 +70,20 @@ impl Client {
         &self,
         chain: ChainId,
         request: &ChainRequest,
+        timeout_ms: Option<u32>,
         implied_calls: &mut ImpliedCalls,
     ) -> Result<ChainReply, ApiError> {
         Ok(match request {
             ChainRequest::SubmitOperations(call) => {
-                ChainReply::SubmitOperations(self.post_operations(&call.operations).await?)
+                let results = self.post_operations(&call.operations, timeout_ms, implied_calls);
+                ChainReply::SubmitOperations(results.await?)
             }
             ChainRequest::SubmitClaim(call) => {
                 ChainReply::SubmitClaim(self.post_claim(&call.bundle).await?)
             }
             ChainRequest::GetOperation(call) => {
-                ChainReply::GetOperation(self.fetch_status(chain, call, implied_calls).await?)
+                let status = self.fetch_status(chain, call, timeout_ms, implied_calls);
+                ChainReply::GetOperation(status.await?)
             }
             ChainRequest::GetBalances(call) => {
                 ChainReply::GetBalances(self.fetch_balances(chain, call).await?)
@@ -117,20 +139,29 @@ impl Client {
     async fn post_operations(
         &self,
         operations: &[SignedOperation],
+        timeout_ms: Option<u32>,
+        implied_calls: &mut ImpliedCalls,
     ) -> Result<Vec<Result<OperationReceipt, ApiError>>, ApiError> {
         if let [signed] = operations {
+            let wait_for_settlement = timeout_ms.is_some();
+            let request = proto::Operation { wait_for_settlement, timeout_ms, ..signed.into() };
             let response = self
-                .post_request::<proto::SubmitResponse>("Submit", proto::Operation::from(signed))
+                .post_timed_request::<proto::SubmitResponse>("Submit", request, timeout_ms)
                 .await;
-            return Ok(vec![
-                response.and_then(|response| decode_field("receipt", &response.receipt.encoded)),
-            ]);
+            return Ok(vec![response.and_then(|response| match wait_for_settlement {
+                true => Ok(record_outputs(response.try_into()?, implied_calls)),
+                false => decode_field("receipt", &response.receipt.encoded),
+            })]);
         }
         let operations = operations.iter().map(Into::into).collect();
-        let request =
-            proto::SubmitBatchRequest { operations, encoded_only: true, ..Default::default() };
+        let request = proto::SubmitBatchRequest {
+            operations,
+            encoded_only: true,
+            timeout_ms,
+            ..Default::default()
+        };
         let response: proto::SubmitBatchResponse =
-            self.post_request("SubmitBatch", request).await?;
+            self.post_timed_request("SubmitBatch", request, timeout_ms).await?;
         let results = response.results.into_iter().map(|result| match result.error.into_option() {
             Some(error) => Err(error.into()),
             None => decode_field("receipt", &result.receipt.encoded),
@@ -159,30 +190,29 @@ impl Client {
         &self,
         source: ChainId,
         &GetOperation { sender, transfer_id }: &GetOperation,
+        timeout_ms: Option<u32>,
         implied_calls: &mut ImpliedCalls,
     ) -> Result<OperationStatus, ApiError> {
         let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
         let request = proto::GetTransferStatusRequest::from(query);
-        let response: proto::GetTransferStatusResponse =
-            self.post_request("GetTransferStatus", request).await?;
-        let (receipt, outputs) = match response.try_into()? {
-            TransferStatus::Certified { receipt, outputs } => (receipt, outputs),
-            TransferStatus::Committed { height } => {
-                return Ok(OperationStatus::Committed { height });
-            }
-            _ => return Ok(OperationStatus::Unknown { certified_timestamp_ms: 0 }),
+        let response: proto::GetTransferStatusResponse = if timeout_ms.is_some() {
+            let transfers = vec![request];
+            let request =
+                proto::WaitForSettlementRequest { transfers, timeout_ms, encoded_only: true };
+            let mut response: proto::WaitForSettlementResponse =
+                self.post_timed_request("WaitForSettlement", request, timeout_ms).await?;
+            let proto::SettlementResult { status, error } = response.results.remove(0);
+            status.into_option().ok_or_else(|| error.into_option().expect("it has no status"))?
+        } else {
+            self.post_request("GetTransferStatus", request).await?
         };
-        for (&exit, output) in receipt.get_exits().iter().zip(outputs) {
-            let status = match output {
-                OutputStatus::ExitCertified(_) => ExitStatus::Unclaimed { hold: None },
-                OutputStatus::ClaimCommitted { height } => ExitStatus::Committed { height },
-                OutputStatus::Settled(receipt) => ExitStatus::Claimed(receipt),
-            };
-            let (request, reply) =
-                (GetExitStatus { exit }.into(), ChainReply::GetExitStatus(status));
-            implied_calls.push((exit.destination, request, reply));
-        }
-        Ok(OperationStatus::Certified(receipt))
+        Ok(match response.try_into()? {
+            TransferStatus::Committed { height } => OperationStatus::Committed { height },
+            TransferStatus::Unknown | TransferStatus::Expired => {
+                OperationStatus::Unknown { certified_timestamp_ms: 0 }
+            }
+            status => OperationStatus::Certified(record_outputs(status, implied_calls)),
+        })
     }
 
     async fn fetch_balances(
@@ -234,9 +264,19 @@ impl Client {
         method: &str,
         request: impl Message,
     ) -> Result<R, ApiError> {
-        let timeout_ms = match self.draw_below(8) {
-            0 => self.draw_below(MAX_SHORT_TIMEOUT_MS),
-            _ => CALL_TIMEOUT_MS,
+        self.post_timed_request(method, request, None).await
+    }
+
+    /// A request that has its own timeout is not given up early.
+    async fn post_timed_request<R: Message>(
+        &self,
+        method: &str,
+        request: impl Message,
+        request_timeout_ms: Option<u32>,
+    ) -> Result<R, ApiError> {
+        let timeout_ms = match request_timeout_ms.is_none() && self.draw_below(8) == 0 {
+            true => self.draw_below(MAX_SHORT_TIMEOUT_MS),
+            false => CALL_TIMEOUT_MS,
         };
         let exchange = self.exchange_bodies(method, request.encode_to_vec().into());
         let response = tokio::time::timeout(Duration::from_millis(timeout_ms), exchange).await;

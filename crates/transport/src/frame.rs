@@ -33,6 +33,8 @@ pub(crate) enum FrameKind {
     SeriesResponse,
     /// Reports that more of a slow transfer has arrived. It also counts as a pong.
     Progress,
+    /// A response that further ones to the same call follow.
+    PartialResponse,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

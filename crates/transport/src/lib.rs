@@ -37,4 +37,4 @@ pub use group_client::GroupClient;
 pub use progress::TransferProgress;
 pub use rpc_client::RpcClient;
 pub use rpc_server::{RpcHandler, serve_rpc};
-pub use service::{LeaderService, Message, Redirect, Service};
+pub use service::{LeaderService, Message, Redirect, ResponseSink, Service};

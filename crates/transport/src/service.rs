@@ -1,5 +1,6 @@
 //! The declaration of a service: its messages, its callers and its limits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,6 +8,9 @@ use buttonwood_protocol::NodeId;
 
 pub trait Message: BorshSerialize + BorshDeserialize + Send + Sync + 'static {}
 impl<T: BorshSerialize + BorshDeserialize + Send + Sync + 'static> Message for T {}
+
+/// Takes the responses of a call that precede its last one. It returns whether it could, and never waits.
+pub type ResponseSink<T> = Arc<dyn Fn(T) -> bool + Send + Sync>;
 
 pub trait Service: 'static {
     /// Unique in the network. 1 to 15 belong to replication.
@@ -37,9 +41,23 @@ pub trait Service: 'static {
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool;
 
-    /// An RPC client neither buffers nor decodes a larger response to `request`.
+    /// An RPC client neither buffers nor decodes a larger response to `request`. Partial responses count
+    /// toward it.
     fn compute_max_response_bytes(_request: &Self::Request) -> usize {
         Self::MAX_RESPONSE_BYTES
+    }
+
+    /// Returns where an RPC client delivers the partial responses to `request`, on the connection's
+    /// task. A request that is sent again may get the same ones again.
+    fn get_partial_sink(_request: &Self::Request) -> Option<ResponseSink<Self::Response>> {
+        None
+    }
+
+    /// Lets an RPC server's handler of `request` send partial responses, if it has any.
+    fn attach_partial_sink(
+        _request: &mut Self::Request,
+        _create_sink: impl FnOnce() -> ResponseSink<Self::Response>,
+    ) {
     }
 
     /// Identifies a long poll that may be part of a series. Equal keys ask for the same data.

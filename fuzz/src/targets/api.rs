@@ -75,7 +75,8 @@ define_decoders! {
         GetReplicaStatusRequest, SubscribeRequest, SubmitResponse, SubmitBatchResponse,
         GetClaimProofResponse, ClaimBatchResponse, IsClaimedResponse, GetBalancesResponse,
         GetCertificateResponse, GetWitnessResponse, ReadEpochsResponse, GetChainGenesisResponse,
-        SubscribeResponse
+        SubscribeResponse, WaitForSettlementRequest, WaitForSettlementResponse,
+        WaitForCreditsRequest, WaitForCreditsResponse
 }
 
 impl ApiMessage for proto::SubmitBatchRequest {
@@ -88,6 +89,7 @@ impl ApiMessage for proto::SubmitBatchRequest {
                 encoded_only: true,
                 group_receipts: false,
                 share_proofs: false,
+                timeout_ms: Some(1),
             }
         });
         seeds.collect()

@@ -2,6 +2,8 @@
 
 import struct
 from collections import Counter
+from collections.abc import Iterator
+from dataclasses import replace
 
 from check_writes import check_certificate, check_claim_receipt, check_expiry, check_operation_receipt, decode_operation
 from decoding import Reader
@@ -9,8 +11,9 @@ from ledger import Account
 from merkle import fold_proof
 from observations import Observations, RunningMaximum, list_heights, parse_exit
 from protocol import MANUAL, TAG_EPOCH_EXITS, TransferKey, hash_leaf
+from workload import build_status_request
 
-from history import Call, Json
+from history import Call, History, Json
 
 STAGES = ["UNKNOWN", "EXPIRED", "COMMITTED", "EXIT_CERTIFIED", "CLAIM_COMMITTED", "SETTLED"]
 UNKNOWN, EXPIRED, COMMITTED, EXIT_CERTIFIED, CLAIM_COMMITTED, SETTLED = range(len(STAGES))
@@ -122,10 +125,29 @@ def check_claim_proofs(seen: Observations) -> None:
             )
 
 
+def list_statuses(history: History) -> Iterator[tuple[Call, Json]]:
+    """Yields each status of a transfer, with a call whose request names that transfer."""
+    yield from history.select_responses("GetTransferStatus")
+    for call, response in history.select_responses("WaitForSettlement"):
+        for request, result in zip(call.request["transfers"], response.get("results", []), strict=False):
+            if "status" in result:
+                yield replace(call, request=request), result["status"]
+    for call, response in history.select_responses("Submit"):
+        if "stage" in response:
+            request = build_status_request(decode_operation(call.request["encoded"]))
+            height = response["receipt"]["certificate"]["header"]["height"]
+            yield replace(call, request=request), {**response, "sourceHeight": height}
+
+
+def is_unanswered(call: Call, status: Json) -> bool:
+    """Only a wait may leave out what a destination knows."""
+    return call.method != "GetTransferStatus" and status.get("waitingFor") == "WAITING_FOR_UNANSWERED_DESTINATION"
+
+
 def collect_stages(seen: Observations) -> RunningMaximum:
     """Indexes reported stages by transfer key, by exit key, and for an expiry by transfer key and valid_until_ms."""
     observations: list[tuple[tuple[object, ...], float, int]] = []
-    for call, status in seen.history.select_responses("GetTransferStatus"):
+    for call, status in list_statuses(seen.history):
         key, stage = parse_transfer_key(call), parse_stage(status)
         observations.append(((key, call.request["validUntilMs"]) if stage == EXPIRED else key, call.end, stage))
         for exit_, output in zip(status.get("receipt", {}).get("exits", []), status.get("outputs", []), strict=False):
@@ -141,7 +163,7 @@ def collect_stages(seen: Observations) -> RunningMaximum:
 
 def check_stages(seen: Observations) -> None:
     stages = collect_stages(seen)
-    for call, status in seen.history.select_responses("GetTransferStatus"):
+    for call, status in list_statuses(seen.history):
         check_status(seen, stages, call, status)
     for call, response in seen.history.select_responses("IsClaimed"):
         key = call.request["source"], int(call.request["position"])
@@ -168,6 +190,8 @@ def check_status(seen: Observations, stages: RunningMaximum, call: Call, status:
     key, stage, valid_until_ms = parse_transfer_key(call), parse_stage(status), call.request["validUntilMs"]
     execution = seen.ledger.executions.get(key)
     earlier_stage = max(stages.get_before(key, call.start), stages.get_before((key, valid_until_ms), call.start))
+    if is_unanswered(call, status):
+        earlier_stage = min(earlier_stage, EXIT_CERTIFIED)
     if execution:
         check_stage_at_height(seen, call, key[0], execution.height, stage, EXIT_CERTIFIED)
     seen.expect("status_order", stage >= earlier_stage, call, "has", STAGES[stage], "after", STAGES[earlier_stage])
@@ -186,6 +210,8 @@ def check_status(seen: Observations, stages: RunningMaximum, call: Call, status:
     is_consistent = len(outputs) == len(execution.exits) and stage == min(map(parse_stage, outputs), default=SETTLED)
     seen.expect("status_order", is_consistent, call, "does not have the stage of its least advanced output")
     for exit_, output in zip(execution.exits, outputs, strict=False):
+        if is_unanswered(call, output) and parse_stage(output) == EXIT_CERTIFIED:
+            continue
         stage, earlier_stage = parse_stage(output), stages.get_before(exit_.key, call.start)
         if credit_height := seen.ledger.credit_heights.get(exit_.key):
             check_stage_at_height(seen, call, exit_.output.destination, credit_height, stage, SETTLED)

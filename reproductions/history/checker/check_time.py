@@ -103,4 +103,6 @@ def check_call_durations(seen: Observations) -> None:
             if not any(pause.start < call.end and call.start < pause.end for pause in pauses):
                 # A search first asks the aggregator for the registry, for up to 1 s.
                 limit = 4 if call.method.startswith("Find") else 16
+                # A submission that waits then reads its destinations, for up to 3 s.
+                limit += 3 if call.request.get("waitForSettlement") else 0
                 seen.expect("call_duration", call.end - call.start < limit + 1.5, call, "ended with", call.error)

@@ -122,9 +122,10 @@ def check_claim_receipt(seen: Observations, call: Call, key: protocol.ExitKey, r
     certificate, (exit_, leaf), index = reader.read_certificate(), reader.read_exit(), reader.read_integer(4)
     header, final_height = certificate.header, seen.ledger.credit_heights.get(key)
     is_durable = (
-        check_certificate(seen, call, certificate, receipt["certificate"])
+        check_certificate(seen, call, certificate, receipt.get("certificate"))
         and fold_proof(header.claim_count, {index: leaf}, reader.read_list(reader.read_hash)) == header.claim_root
-        and exit_ == parse_exit(receipt["exit"]) == seen.ledger.exits.get(key)
+        and exit_ == seen.ledger.exits.get(key)
+        and (call.method == "WaitForCredits" or exit_ == parse_exit(receipt["exit"]))
         and (header.chain, header.height) == (exit_.output.destination, final_height)
     )
     seen.expect(

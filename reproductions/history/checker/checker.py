@@ -6,6 +6,7 @@ import check_lookups
 import check_policies
 import check_reads
 import check_time
+import check_waits
 import check_writes
 from check_liveness import Settlement, check_isolation, list_settlements
 from decoding import Epoch
@@ -24,6 +25,8 @@ CHECKS = (
     check_reads.check_final_balances,
     check_reads.check_claim_proofs,
     check_reads.check_stages,
+    check_waits.check_waits,
+    check_waits.check_timeouts,
     check_listings.check_streams,
     check_listings.check_histories,
     check_listings.check_unclaimed_listings,

@@ -1,14 +1,16 @@
 """Further writing scenarios: every final error, batches and streams, tokens, policies, outages and floods."""
 
 import asyncio
+import base64
 import itertools
 import random
 from collections import defaultdict
 from dataclasses import replace
 
 from client import Client, encode_base64
+from decoding import Reader
 from protocol import AUTOMATIC, MANUAL, Operation, Output, Wallet, encode_policy, format_address
-from workload import TOKENS, Workload
+from workload import TOKENS, Workload, build_status_request
 
 from history import Json
 
@@ -20,7 +22,9 @@ BATCH_OPTIONS = [
     {"encodedOnly": True},
     {"groupReceipts": True},
     *[{"groupReceipts": True, "shareProofs": True}] * 2,
+    {"timeoutMs": 2},
 ]
+WAIT_TIMEOUTS_MS = [3, 50, 500, 5000, 5000]
 
 
 class ExtendedWorkload(Workload):
@@ -42,7 +46,49 @@ class ExtendedWorkload(Workload):
             self._race_mints: 4,
             self._repeat_old_operation: 6,
             self._share_transfer_id: 3,
+            self._submit_and_wait: 12,
+            self._wait_for_transfers: 4,
+            self._wait_for_credits: 4,
+            self._send_expired_batch: 2,
         }
+
+    async def _submit_and_wait(self) -> None:
+        modes = self.random.choice([[AUTOMATIC]] * 4 + [[""], [MANUAL], [AUTOMATIC, MANUAL, AUTOMATIC]])
+        operation = self._build_operation(*modes)
+        encoded, timeout_ms = encode_base64(operation.encode()), self.random.choice(WAIT_TIMEOUTS_MS)
+        request = {"encoded": encoded, "waitForSettlement": True, "timeoutMs": timeout_ms}
+        target = self.client.choose_target(operation.chain if self.random.random() < 0.2 else None)
+        await self.client.call(target, "Submit", request, operations=[encoded])
+        exits = await self._submit_until_final(operation)
+        await asyncio.gather(*(self._claim_exit(exit_) for exit_ in exits if exit_["claimMode"] == MANUAL))
+
+    async def _wait_for_transfers(self) -> None:
+        operations = [operation for operation in self.recent_operations if len(operation.outputs) < 50][-8:]
+        transfers = [build_status_request(operation) for operation in operations]
+        request = {"transfers": transfers, "timeoutMs": self.random.choice(WAIT_TIMEOUTS_MS)}
+        await self.client.call(self.client.choose_gateway(), "WaitForSettlement", request)
+
+    async def _wait_for_credits(self) -> None:
+        operation = self._build_operation(AUTOMATIC, AUTOMATIC, AUTOMATIC)
+        call = await self._submit_once(operation, self.client.choose_gateway())
+        if call.response:
+            reader = Reader(call.response["receipt"]["encoded"])
+            reader.read_certificate()
+            reader.read_integer(1)  # the kind of inclusion
+            data = base64.b64decode(call.response["receipt"]["encoded"])
+            ranges = reader.read_list(lambda: (reader.offset, reader.read_exit(), reader.offset))
+            exits = [encode_base64(data[start:end]) for start, _, end in ranges]
+            request = {"exits": exits, "timeoutMs": self.random.choice(WAIT_TIMEOUTS_MS)}
+            async for _ in self.client.subscribe(self.client.choose_gateway(), "WaitForCredits", request):
+                pass
+        await self._submit_until_final(operation)
+
+    async def _send_expired_batch(self) -> None:
+        operations = [self._build_operation(mode) for mode in (AUTOMATIC, "", AUTOMATIC)]
+        encoded = [encode_base64(operation.encode()) for operation in operations]
+        request = {"operations": [{"encoded": text} for text in encoded], "timeoutMs": 0}
+        target = self.client.choose_gateway()
+        await self.client.call(target, "SubmitBatch", request, operations=encoded, has_no_time=True)
 
     def _create_wallet(self) -> Wallet:
         wallet = Wallet(self.random.randbytes(32))

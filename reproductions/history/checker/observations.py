@@ -62,6 +62,8 @@ def list_encoded_receipts(call: Call) -> list[str]:
     if call.method in ("SubmitBatch", "SubmitStream"):
         receipts = [result["receipt"]["encoded"] for result in response.get("results", []) if "receipt" in result]
         return receipts + [group["certificate"] for group in response.get("receiptGroups", [])]
+    if call.method == "WaitForCredits":
+        return [group["certificate"] for group in response.get("creditGroups", [])]
     if call.method in ("GetReceipt", "ProveOperations", "ProveCredits"):
         return list(find_fields(response, "encoded"))
     return []

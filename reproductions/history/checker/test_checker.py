@@ -164,6 +164,25 @@ class DoctoredHistoryTest(unittest.TestCase):
         self.repeat_call("GetTransferStatus", lambda status: "receipt" in status)[1]["stage"] = "STAGE_COMMITTED"
         self.assert_violation("status_order")
 
+    def test_stage_regression_after_wait(self) -> None:
+        _, response = self.repeat_call("Submit", lambda it: it.get("stage") == "STAGE_SETTLED" and "outputs" in it)
+        response["stage"] = "STAGE_EXIT_CERTIFIED"
+        response["outputs"] = [{"stage": "STAGE_EXIT_CERTIFIED"} for _ in response["outputs"]]
+        self.assert_violation("status_order")
+
+    def test_wait_without_result(self) -> None:
+        self.find_call("WaitForSettlement")[1]["results"].pop()
+        self.assert_violation("waits")
+
+    def test_wait_with_credit_of_other_exit(self) -> None:
+        call, _ = self.find_call("WaitForCredits", lambda response: "creditGroups" in response)
+        call.request["exits"] = call.request["exits"][1:] + call.request["exits"][:1]
+        self.assert_violation("durable_claim")
+
+    def test_execution_after_timeout(self) -> None:
+        self.find_withdrawal().call.context["has_no_time"] = True
+        self.assert_violation("call_timeout")
+
     def test_changed_committed_height(self) -> None:
         self.find_call("GetTransferStatus", lambda status: "sourceHeight" in status)[1]["sourceHeight"] = "999999"
         self.assert_violation("committed_is_durable")

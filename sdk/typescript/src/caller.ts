@@ -7,6 +7,7 @@ import {
   type Interceptor,
 } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { computeBackoffMs, RetryBudget, sleep } from "./backoff.js";
 import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
 import { LivenessMonitor } from "./liveness.js";
 import { limitMessageSize } from "./message-limit.js";
@@ -18,12 +19,10 @@ const DEFAULT_TIMEOUT_MS = 60_000;
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /** A server waits 16 s for a chain. */
 export const ATTEMPT_TIMEOUT_MS = 21_000;
-const INITIAL_BACKOFF_MS = 10;
-const MAX_BACKOFF_MS = 250;
 /** Retriable for an operation, which can still execute elsewhere or later, but not worth a wait. */
 const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND"];
-/** Every gateway would give these errors. */
-const CHAIN_STATE_CODES = ["NOT_CERTIFIED", "QUOTA_EXCEEDED"];
+/** Every gateway would give these errors, unless one says that the overload is its own. */
+const CHAIN_STATE_CODES = ["NOT_CERTIFIED", "QUOTA_EXCEEDED", "OVERLOADED"];
 const NETWORK_HEADER = "buttonwood-network";
 const STREAM_CONTENT_TYPE = "application/connect+proto";
 const DOWNLOAD_PATH = /\/(Subscribe\w+|ReadEpochs|GetChainGenesis)$/;
@@ -56,8 +55,14 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
-/** `signal` aborts when the attempt is given up, but never after it has succeeded. */
-export type Attempt<T> = (service: Service, signal: AbortSignal) => Promise<T>;
+/** `signal` aborts when the attempt is given up, as after `timeoutMs`, but never after it has succeeded. */
+export type Attempt<T> = (service: Service, signal: AbortSignal, timeoutMs: number) => Promise<T>;
+
+export interface AttemptOptions extends CallOptions {
+  isDownload?: boolean;
+  /** Whether `NOT_CERTIFIED` means that the server has waited, so that it needs no longer backoff. */
+  isLongPoll?: boolean;
+}
 
 export function createService(
   url: string,
@@ -130,6 +135,7 @@ export class Caller {
   readonly #servers: Server[];
   readonly #timeoutMs: number;
   readonly #onRetry: CallerOptions["onRetry"];
+  readonly #retryBudget = new RetryBudget();
   #serverIndex = 0;
 
   constructor(
@@ -159,17 +165,16 @@ export class Caller {
   /** Runs `attempt` until it succeeds, fails with a final error, or the timeout has passed. */
   async call<T>(
     attempt: Attempt<T>,
-    { signal, isDownload = false }: CallOptions & { isDownload?: boolean } = {},
+    { signal, isDownload = false, isLongPoll = false }: AttemptOptions = {},
   ): Promise<T> {
-    const deadlineMs = performance.now() + this.#timeoutMs;
+    const startedAtMs = performance.now();
+    const deadlineMs = startedAtMs + this.#timeoutMs;
     let lastError: ButtonwoodError | undefined;
     // Only once between two errors, because a probe can also wait behind the call's own upload.
     let mayLeaveSilentServer = true;
-    for (
-      let backoffMs = INITIAL_BACKOFF_MS;
-      ;
-      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)
-    ) {
+    // Only once, because if the next gateway refuses too, all are probably overloaded.
+    let mayIgnoreHint = this.#servers.length > 1;
+    for (let retryCount = 0; ; retryCount++) {
       signal?.throwIfAborted();
       const serverIndex = this.#serverIndex;
       const server = this.#servers[serverIndex];
@@ -187,7 +192,10 @@ export class Caller {
           signal,
           isDownload ? server.progress : undefined,
         );
-        if (outcome && "value" in outcome) return outcome.value;
+        if (outcome && "value" in outcome) {
+          this.#retryBudget.recordSuccess();
+          return outcome.value;
+        }
         if (outcome) {
           nextIndex = outcome.responsiveIndex;
           mayLeaveSilentServer = false;
@@ -201,18 +209,30 @@ export class Caller {
       }
       signal?.throwIfAborted();
       if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
-      if (this.#serverIndex === serverIndex && !CHAIN_STATE_CODES.includes(error.code)) {
-        this.#serverIndex = nextIndex;
-      }
-      const delayMs = backoffMs * (0.5 + Math.random() / 2);
-      if (performance.now() + delayMs >= deadlineMs) {
-        const reason = `the outcome is unknown after ${this.#timeoutMs} ms: ${error.reason}`;
-        throw new ButtonwoodError(error.code, reason, { retriable: true, cause: error });
-      }
+      const isServerSpecific = error.serverOverloaded || !CHAIN_STATE_CODES.includes(error.code);
+      if (this.#serverIndex === serverIndex && isServerSpecific) this.#serverIndex = nextIndex;
+      if (isLongPoll && error.code === "NOT_CERTIFIED") retryCount = 0;
+      const hintMs = error.serverOverloaded && mayIgnoreHint ? 0 : error.retryAfterMs;
+      mayIgnoreHint &&= !error.serverOverloaded;
+      const delayMs = computeBackoffMs(error, hintMs, retryCount, performance.now() - startedAtMs);
+      if (performance.now() + delayMs >= deadlineMs) throw this.#describeTimeout(error);
       lastError = error;
       this.#onRetry?.(error, server.url);
-      await new Promise((resolve) => setTimeout(resolve, delayMs));
+      await sleep(delayMs, signal);
+      if (
+        error.code === "OVERLOADED" &&
+        !(await this.#retryBudget.waitForRetry(deadlineMs - performance.now(), signal))
+      ) {
+        signal?.throwIfAborted();
+        throw this.#describeTimeout(error);
+      }
     }
+  }
+
+  #describeTimeout(cause: ButtonwoodError): ButtonwoodError {
+    const reason = `the outcome is unknown after ${this.#timeoutMs} ms: ${cause.reason}`;
+    const { code, retryAfterMs } = cause;
+    return new ButtonwoodError(code, reason, { retriable: true, retryAfterMs, cause });
   }
 }
 
@@ -248,7 +268,7 @@ function runAttempt<T>(
     startTimer(0);
     signal?.addEventListener("abort", cancelAttempt);
     monitor?.addListener(leaveServer);
-    attempt(service, controller.signal).then((value) => {
+    attempt(service, controller.signal, timeoutMs).then((value) => {
       monitor?.removeListener(leaveServer);
       resolve({ value });
     }, reject);

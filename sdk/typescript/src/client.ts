@@ -1,15 +1,16 @@
 // The client of one pinned network. Its calls retry, fail over and verify.
 
-import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { readAmount } from "./amount.js";
 import {
   type Attempt,
+  type AttemptOptions,
   Caller,
   type CallerOptions,
   type CallOptions,
   type Service,
 } from "./caller.js";
+import { CreditQueue } from "./credit-queue.js";
 import { DestinationChecker } from "./destinations.js";
 import {
   ButtonwoodError,
@@ -21,13 +22,13 @@ import {
 } from "./error.js";
 import * as listings from "./listings.js";
 import { WaitingFor } from "./proto.js";
-import { hashExit } from "./protocol/hashes.js";
 import {
   type ClaimReceipt,
   type EpochTransfers,
   type OperationReceipt,
   type TransferKind,
   verifyClaimReceipt,
+  verifyCreditOfExit,
   verifyOperationReceipt,
 } from "./protocol/receipts.js";
 import { Registry } from "./protocol/registry.js";
@@ -36,6 +37,8 @@ import {
   type Certificate,
   certificateCoder,
   type ChainGenesis,
+  type Exit,
+  exitCoder,
   type SignedOperation,
 } from "./protocol/schema.js";
 import {
@@ -62,6 +65,10 @@ import {
 const DEFAULT_LIFETIME_MS = 300_000;
 /** For each chain. An operation's timeout starts only when it enters this window. */
 const MAX_BATCH_OPERATIONS_IN_FLIGHT = 4000;
+/** A wait at the server leaves a quarter of its attempt's time for the answer, and takes at most this. */
+const MAX_WAIT_MS = 15_000;
+/** A gateway gives a destination 3 s to tell an output's stage. */
+const STATUS_TIMEOUT_MS = 4000;
 
 export interface ClientOptions extends CallerOptions {
   /** The hash of the genesis. Get it from the operator, never from the server that it is to check. */
@@ -94,6 +101,7 @@ export class Client {
   readonly #destinationChecker: DestinationChecker;
   readonly #signingTimes = new SigningTimes();
   readonly #submitQueues = new Map<Service, Map<number, SubmitQueue>>();
+  readonly #creditQueues = new Map<Service, CreditQueue>();
 
   private constructor(caller: Caller, verifier: Verifier) {
     this.#caller = caller;
@@ -137,10 +145,10 @@ export class Client {
   #callVerified<Response, T>(
     request: Attempt<Response>,
     check: (registry: Registry, response: Response) => T,
-    options: CallOptions | undefined,
+    options: AttemptOptions | undefined,
   ): Promise<T> {
-    return this.#caller.call(async (service, signal) => {
-      const response = await request(service, signal);
+    return this.#caller.call(async (service, signal, timeoutMs) => {
+      const response = await request(service, signal, timeoutMs);
       return this.#verifier.verify(service, (registry) => check(registry, response));
     }, options);
   }
@@ -220,9 +228,9 @@ export class Client {
   async #submitEncoded(encoded: Uint8Array, options?: CallOptions): Promise<OperationReceipt> {
     const signed = decodeSignedOperation(encoded);
     return this.#callVerified(
-      async (service, signal) => {
+      async (service, signal, timeoutMs) => {
         const queue = this.#getSubmitQueue(service, signed.operation.chain);
-        const result = await queue.submit(encoded, signal);
+        const result = await queue.submit(encoded, timeoutMs, signal);
         // Checkpoint time may have stepped forward since the operation was signed.
         if (result?.error?.code === "EXPIRED") this.#verifier.discardClockReading();
         if (result?.error) {
@@ -293,14 +301,7 @@ export class Client {
   }
 
   async getTransferStatus(query: TransferQuery, options?: CallOptions): Promise<TransferStatus> {
-    const sender = normalizeAddress(query.sender);
-    const { source, validUntilMs } = query;
-    const request = {
-      source,
-      validUntilMs,
-      sender,
-      transferId: query.transferId.trim().toLowerCase(),
-    };
+    const request = normalizeQuery(query);
     return this.#callVerified(
       (service, signal) => service.getTransferStatus(request, { signal }),
       (registry, response) => verifyTransferStatus(registry, request, response),
@@ -309,9 +310,34 @@ export class Client {
   }
 
   /**
-   * Polls until every exit of `receipt` is credited, and returns the credits in output order. It
+   * Returns the status of up to 1,000 transfers, once none of their outputs waits for automatic
+   * delivery, or after 15 s. An error in the list is that of reading the source, and is not retried.
+   */
+  async waitForTransfers(
+    queries: TransferQuery[],
+    options?: CallOptions,
+  ): Promise<(TransferStatus | ButtonwoodError)[]> {
+    const transfers = queries.map(normalizeQuery);
+    return this.#callVerified(
+      (service, signal, attemptMs) => {
+        const request = { transfers, timeoutMs: computeWaitMs(attemptMs), encodedOnly: true };
+        return service.waitForSettlement(request, { signal });
+      },
+      (registry, { results }) =>
+        transfers.map((query, index) => {
+          const { status, error } = results[index] ?? {};
+          if (error) return readErrorMessage(error);
+          checkProof(status !== undefined, `transfer ${index} has neither a status nor an error`);
+          return verifyTransferStatus(registry, query, status);
+        }),
+      options,
+    );
+  }
+
+  /**
+   * Waits until every exit of `receipt` is credited, and returns the credits in output order. It
    * claims nothing itself. At the timeout it fails with `NOT_CERTIFIED` and what the transfer awaits.
-   * Every error is `retriable`, because the sender is debited.
+   * Every error is `retriable`, because the sender is debited. Concurrent waits share requests.
    */
   async waitForSettlement(
     { exits }: OperationReceipt,
@@ -319,26 +345,26 @@ export class Client {
   ): Promise<ClaimReceipt[]> {
     const [firstExit] = exits;
     if (!firstExit) return [];
-    const { sender, transferId } = firstExit.payment;
-    const query = { source: firstExit.source, sender, transferId };
+    const encodedExits = exits.map((exit) => exitCoder.encode(exit));
+    let explanation: Promise<string> | undefined;
     return this.#callVerified(
-      async (service, signal) => {
-        const response = await service.getTransferStatus(query, { signal });
-        if (response.waitingFor === WaitingFor.UNSPECIFIED) return response;
-        const reason = `transfer ${transferId} waits for ${WaitingFor[response.waitingFor]}`;
-        throw new ButtonwoodError("NOT_CERTIFIED", reason, { retriable: true });
+      async (service, signal, attemptMs) => {
+        const queue = this.#creditQueues.get(service) ?? new CreditQueue(service);
+        this.#creditQueues.set(service, queue);
+        const waitMs = computeWaitMs(attemptMs);
+        try {
+          return await Promise.all(queue.waitForCredits(encodedExits, waitMs, signal));
+        } catch (error) {
+          const isTimeout = error instanceof ButtonwoodError && error.code === "NOT_CERTIFIED";
+          // The status is read once, and only when the call is about to end.
+          if (!isTimeout || waitMs === MAX_WAIT_MS) throw error;
+          explanation ??= explainWait(service, firstExit, signal);
+          throw new ButtonwoodError(error.code, await explanation, { retriable: true });
+        }
       },
-      (registry, response) => {
-        const { outputs } = verifyTransferStatus(registry, query, response);
-        return exits.map((exit, index) => {
-          const credit = outputs[index]?.receipt;
-          checkProof(credit !== undefined, `output ${index} has no claim receipt`);
-          const reason = `output ${index} is another exit; a recovery may have voided the receipt`;
-          checkProof(equalBytes(hashExit(credit.exit), hashExit(exit)), reason);
-          return credit;
-        });
-      },
-      options,
+      (registry, receipts) =>
+        encodedExits.map((exit, index) => verifyCreditOfExit(registry, receipts[index], exit)),
+      { signal: options?.signal, isLongPoll: true },
     ).catch(throwAsRetriable);
   }
 
@@ -509,6 +535,35 @@ export class Client {
   subscribeDeposits(options: SubscribeOptions): AsyncGenerator<EpochDeposits, void> {
     return this.#epochReader.readDeposits(copySubscribeOptions(options));
   }
+}
+
+function normalizeQuery({
+  source,
+  sender,
+  transferId,
+  validUntilMs,
+}: TransferQuery): TransferQuery {
+  return {
+    source,
+    validUntilMs,
+    sender: normalizeAddress(sender),
+    transferId: transferId.trim().toLowerCase(),
+  };
+}
+
+function computeWaitMs(attemptMs: number): number {
+  return Math.max(0, Math.min(MAX_WAIT_MS, Math.floor((attemptMs * 3) / 4)));
+}
+
+/** Says what the transfer of `exit` waits for, as far as the server tells. */
+async function explainWait(service: Service, exit: Exit, signal: AbortSignal): Promise<string> {
+  const { sender, transferId } = exit.payment;
+  const request = { source: exit.source, sender, transferId, allowPartial: true };
+  const status = await service
+    .getTransferStatus(request, { signal, timeoutMs: STATUS_TIMEOUT_MS })
+    .catch(() => undefined);
+  const subject = status?.waitingFor ? WaitingFor[status.waitingFor] : "a certified credit";
+  return `transfer ${transferId} waits for ${subject}`;
 }
 
 /** Returns whether `result` is a receipt that needs a proof for a key that `registry` has retired. */

@@ -3,20 +3,35 @@
 import { ConnectError } from "@connectrpc/connect";
 import { type Error as ErrorMessage, ErrorSchema } from "./generated/buttonwood/v1/types_pb.js";
 
+/** Bounds how long a server, which may lie, can make a client wait. */
+const MAX_RETRY_AFTER_MS = 5000;
+
+interface RetryOptions {
+  retriable?: boolean;
+  retryAfterMs?: number;
+  serverOverloaded?: boolean;
+}
+
 export class ButtonwoodError extends Error {
   override readonly name = "ButtonwoodError";
   /** A stable name, such as `INSUFFICIENT_BALANCE`. */
   readonly code: string;
   /** If true, the outcome of an operation is unknown: submit the same operation again. */
   readonly retriable: boolean;
+  /** How long the server asks a caller to wait before a retry, or 0. */
+  readonly retryAfterMs: number;
+  /** Whether the overload is one gateway's own, so that another may accept the call at once. */
+  readonly serverOverloaded: boolean;
   /** The message without the code. */
   readonly reason: string;
 
-  constructor(code: string, reason: string, options: ErrorOptions & { retriable?: boolean } = {}) {
+  constructor(code: string, reason: string, options: ErrorOptions & RetryOptions = {}) {
     super(`${code}: ${reason}`, options);
     this.code = code;
     this.reason = reason;
     this.retriable = options.retriable ?? false;
+    this.retryAfterMs = Math.min(options.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS);
+    this.serverOverloaded = options.serverOverloaded ?? false;
   }
 }
 
@@ -47,8 +62,10 @@ export function checkProof(isValid: boolean, reason: string): asserts isValid {
 }
 
 /** An error is final only if the server says so. */
-export function readErrorMessage({ code, message, retriable }: ErrorMessage): ButtonwoodError {
-  return new ButtonwoodError(code, message, { retriable: retriable !== false });
+export function readErrorMessage(error: ErrorMessage): ButtonwoodError {
+  const { code, message, retryAfterMs, serverOverloaded } = error;
+  const retriable = error.retriable !== false;
+  return new ButtonwoodError(code, message, { retriable, retryAfterMs, serverOverloaded });
 }
 
 /**

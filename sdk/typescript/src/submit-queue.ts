@@ -12,6 +12,8 @@ const MAX_REQUESTS_IN_FLIGHT = 4;
 
 interface Submission {
   encoded: Uint8Array;
+  /** When its attempt is given up. */
+  deadlineMs: number;
   resolve: (result: OperationResult | undefined) => void;
   reject: (error: unknown) => void;
 }
@@ -28,9 +30,13 @@ export class SubmitQueue {
   }
 
   /** Returns `undefined` if the response lacks the result. Once `signal` aborts, it is not sent. */
-  submit(encoded: Uint8Array, signal: AbortSignal): Promise<OperationResult | undefined> {
+  submit(
+    encoded: Uint8Array,
+    timeoutMs: number,
+    signal: AbortSignal,
+  ): Promise<OperationResult | undefined> {
     return new Promise((resolve, reject) => {
-      const submission = { encoded, resolve, reject };
+      const submission = { encoded, deadlineMs: performance.now() + timeoutMs, resolve, reject };
       this.#pending.add(submission);
       signal.addEventListener("abort", () => this.#pending.delete(submission));
       this.#scheduleFlush();
@@ -62,9 +68,11 @@ export class SubmitQueue {
 
   async #sendBatch(batch: Submission[]): Promise<void> {
     this.#requestCount++;
+    const deadlineMs = Math.max(...batch.map(({ deadlineMs }) => deadlineMs));
+    const timeoutMs = Math.max(0, Math.ceil(deadlineMs - performance.now()));
     try {
       const { results } = await this.#service.submitBatch(
-        { operations: batch.map(({ encoded }) => ({ encoded })), encodedOnly: true },
+        { operations: batch.map(({ encoded }) => ({ encoded })), encodedOnly: true, timeoutMs },
         { timeoutMs: ATTEMPT_TIMEOUT_MS },
       );
       for (const [index, { resolve }] of batch.entries()) resolve(results[index]);

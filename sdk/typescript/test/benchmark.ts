@@ -1,4 +1,4 @@
-// Times signing, submitting, verifying and the deposit stream on a devnet: `npm run benchmark`.
+// Times signing, submitting, waiting, verifying and the deposit stream on a devnet: `npm run benchmark`.
 
 import assert from "node:assert/strict";
 import { startDevnet } from "@buttonwood/test-support/devnet";
@@ -56,6 +56,11 @@ try {
           depositCount += deposits.length;
           if (depositCount === operationCount * outputCount) break;
         }
+      });
+      const later = await Promise.all(operations.map(() => client.signAction(alice, 0, action)));
+      await measureStep("submitAndWait", async () => {
+        const receipts = requireReceipts(await client.submitBatch(later));
+        await Promise.all(receipts.map((receipt) => client.waitForSettlement(receipt)));
       });
       rows.push(row);
     }

@@ -21,6 +21,7 @@ import {
   Wallet,
   WalletRole,
 } from "../src/index.js";
+import { exitCoder } from "../src/protocol/schema.js";
 import { certifiedEpochCoder, epochTransfersCoder } from "../src/protocol/schema.js";
 import {
   buildWithdrawal,
@@ -58,6 +59,10 @@ async function collectItems<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
   const collected = [];
   for await (const item of items) collected.push(item);
   return collected;
+}
+
+async function* streamMessages<T>(...messages: T[]): AsyncGenerator<T> {
+  for (const message of messages) yield await Promise.resolve(message);
 }
 
 async function connectThroughProxy(
@@ -395,6 +400,10 @@ test("a destination's error never refuses an executed withdrawal", async (contex
     () => ({
       getClaimPolicy: () => ({ blockedSources: [0] }),
       getTransferStatus: () => refuseCall("INVALID_ARGUMENT", false),
+      waitForCredits: () =>
+        streamMessages({
+          failures: [{ indexes: [0], error: { code: "INVALID_ARGUMENT", retriable: false } }],
+        }),
     }),
     LONG_TIMEOUT_MS,
   );
@@ -480,6 +489,11 @@ test("another payment's credit at an exit's position does not settle it", async 
   }));
   const proxied = await connectThroughProxy(context, () => ({}));
   await assert.rejects(proxied.waitForSettlement({ ...receipt, exits }), { retriable: true });
+  const encodedExits = receipt.exits.map((exit) => exitCoder.encode(exit));
+  const lying = await connectThroughProxy(context, (upstream) => ({
+    waitForCredits: () => upstream.waitForCredits({ exits: encodedExits }),
+  }));
+  await assert.rejects(lying.waitForSettlement({ ...receipt, exits }), INVALID_RESPONSE);
 });
 
 test("a settled status without its receipts is refused", async (context) => {
@@ -491,8 +505,59 @@ test("a settled status without its receipts is refused", async (context) => {
       receipt: { encoded: receipt.encoded },
       outputs: [{ stage: Stage.SETTLED }],
     }),
+    waitForCredits: () => streamMessages({ creditGroups: [{ indexes: [0] }] }),
   }));
+  const { transferId } = receipt.exits[0]?.payment ?? assert.fail();
+  const query = { source: 0, sender: alice.address, transferId };
+  await assert.rejects(proxied.getTransferStatus(query), INVALID_RESPONSE);
   await assert.rejects(proxied.waitForSettlement(receipt), INVALID_RESPONSE);
+});
+
+test("waits share few requests, and unclaimed exits delay no other wait", async (context) => {
+  const recipient = await generateAddress();
+  const withdraw = async (claimMode: "manual" | "automatic") =>
+    (await executeAction(buildWithdrawal(recipient, [1n], claimMode))).receipt;
+  const requestSizes: number[] = [];
+  const proxied = await connectThroughProxy(
+    context,
+    (upstream) => ({
+      waitForCredits: (request, { signal }) => {
+        requestSizes.push(request.exits.length);
+        return upstream.waitForCredits(request, { signal });
+      },
+    }),
+    LONG_TIMEOUT_MS,
+  );
+  const manual = [];
+  for (let index = 0; index < 5; index++) {
+    const receipt = await withdraw("manual");
+    manual.push({ receipt, wait: proxied.waitForSettlement(receipt) });
+  }
+  const receipts = await Promise.all(Array.from({ length: 50 }, () => withdraw("automatic")));
+  const credits = await Promise.all(receipts.map((receipt) => proxied.waitForSettlement(receipt)));
+  assert.deepEqual(
+    credits.map(([credit]) => credit?.exit),
+    receipts.map(({ exits }) => exits[0]),
+  );
+  assert.ok(Math.max(...requestSizes) >= receipts.length, requestSizes.join());
+  for (const { receipt, wait } of manual) {
+    assert.deepEqual(await client.claimExit(receipt.exits[0] ?? assert.fail()), (await wait)[0]);
+  }
+});
+
+test("a wait for transfers gives each its stage, and does not wait for a manual claim", async () => {
+  const recipient = await generateAddress();
+  const queries = [];
+  for (const claimMode of ["manual", "automatic"] as const) {
+    const { signed } = await executeAction(buildWithdrawal(recipient, [1n], claimMode));
+    queries.push({ source: 0, sender: alice.address, transferId: signed.operation.transferId });
+  }
+  const unknown = { source: 1, sender: recipient, transferId: "00".repeat(16) };
+  const results = await client.waitForTransfers([...queries, unknown, { ...unknown, source: 99 }]);
+  assert.deepEqual(
+    results.map((result) => ("code" in result ? result.code : result.stage)),
+    [Stage.EXIT_CERTIFIED, Stage.SETTLED, Stage.UNKNOWN, "UNKNOWN_CHAIN"],
+  );
 });
 
 test("the deposit stream refuses an omitted credit, operation or epoch", async (context) => {

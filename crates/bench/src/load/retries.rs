@@ -43,9 +43,10 @@ impl Retries {
             }
             window.active_count += 1;
         }
-        let RetryPolicy { initial_backoff, max_backoff, .. } = RetryPolicy::default();
+        let initial_backoff = RetryPolicy::default().initial_backoff;
         let backoff = initial_backoff.saturating_mul(2u32.saturating_pow(attempt.failure_count));
-        let delay = backoff.min(max_backoff).mul_f64(rand::random_range(0.5..=1.0));
+        let delay =
+            backoff.min(RetryPolicy::FAILOVER_BACKOFF).mul_f64(rand::random_range(0.5..=1.0));
         let retry = Attempt { failure_count: attempt.failure_count + 1, ..attempt };
         self.scheduled.push(Reverse((now + delay, retry)));
     }

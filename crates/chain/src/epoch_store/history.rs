@@ -56,8 +56,9 @@ pub(super) fn group_items<I: Copy>(
 }
 
 impl EpochStore {
-    /// Keeps a newly certified epoch in memory for a while.
+    /// Keeps a newly certified epoch in memory for a while, and wakes the waits for its credits.
     pub fn add_certified(&self, epoch: Arc<Epoch>, certificate: Arc<Certificate>) {
+        self.credit_waits.report_credits(certificate.header.height, &epoch.executed.credits);
         self.caches.lock().add_recent_epoch((epoch, certificate));
     }
 

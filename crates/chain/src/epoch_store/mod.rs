@@ -4,6 +4,7 @@
 
 mod caches;
 mod cold_reads;
+mod credit_waits;
 mod exit_history;
 mod history;
 mod migration;
@@ -23,6 +24,7 @@ use tokio::sync::watch;
 
 use self::caches::Caches;
 use self::cold_reads::ColdReadLimits;
+use self::credit_waits::CreditWaits;
 use self::queue::ReadQueue;
 use crate::certification::Certification;
 use crate::chain::Chain;
@@ -50,6 +52,7 @@ pub struct EpochStore {
     bulk_reads: FairSemaphore,
     cold_read_limits: OnceLock<Box<ColdReadLimits>>,
     caches: Mutex<Caches>,
+    pub credit_waits: CreditWaits,
 }
 
 impl EpochStore {
@@ -79,6 +82,7 @@ impl EpochStore {
             bulk_reads,
             cold_read_limits,
             caches,
+            credit_waits: CreditWaits::default(),
         })
     }
 

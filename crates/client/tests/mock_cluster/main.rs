@@ -9,5 +9,6 @@ mod mock_chains;
 mod mock_server;
 mod payouts;
 mod prefetching;
+mod settlement;
 mod submitter;
 mod wire;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use buttonwood_client::messages::batch_receipts::ProvenItems;
 use buttonwood_client::messages::chain::*;
+use buttonwood_client::messages::credit_waits::WaitOutcome;
 use buttonwood_client::messages::listing::{BalancePage, CursorPage, HistoryPage};
 use buttonwood_client::protocol::testing::{TOKEN, TestNetwork};
 use buttonwood_client::protocol::*;
@@ -53,6 +54,14 @@ impl MockChains {
 
     pub fn list_exits(&self, chain: ChainId) -> Vec<Exit> {
         self.epochs[&chain].iter().flat_map(|epoch| epoch.executed.exits.clone()).collect()
+    }
+
+    pub fn list_credits(&self, exits: &[Exit]) -> Vec<(u16, WaitOutcome)> {
+        let find_credit = |(index, exit): (u16, &Exit)| {
+            let credit = self.credits.get(&(exit.source, exit.position))?;
+            Some((index, WaitOutcome::Credited(credit.clone())))
+        };
+        (0..).zip(exits).filter_map(find_credit).collect()
     }
 
     pub fn certify_epoch(
@@ -197,6 +206,9 @@ impl MockChains {
                 let credit = self.credits.get(&(exit.source, exit.position)).cloned();
                 let unclaimed = ExitStatus::Unclaimed { hold: None };
                 ChainReply::GetExitStatus(credit.map_or(unclaimed, ExitStatus::Claimed))
+            }
+            ChainRequest::WaitForCredits(call) => {
+                ChainReply::WaitForCredits(self.list_credits(&call.exits))
             }
             ChainRequest::GetClaim(call) => {
                 ChainReply::GetClaim(self.credits.get(&(call.source, call.position)).cloned())

@@ -1,6 +1,6 @@
 //! Gateways on loopback ports over shared mock chains, with faults that a test sets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ type Rewrite = Box<dyn FnMut(ChainId, Reply) -> Reply + Send>;
 pub struct ServerState {
     /// Changes a reply after its call has taken effect.
     pub rewrite: Option<Rewrite>,
+    /// Answer the next waits for credits at once.
+    pub wait_replies: VecDeque<Reply>,
     /// Calls to these chains never return.
     pub stalled_chains: BTreeSet<ChainId>,
     /// Until the next fetch, the server knows this registry instead of the latest.
@@ -61,6 +63,15 @@ impl Backend for MockBackend {
             self.state.lock().unwrap().requests.push(call.request.clone());
             if self.state.lock().unwrap().stalled_chains.contains(&chain) {
                 std::future::pending::<()>().await;
+            }
+            while let ChainRequest::WaitForCredits(wait) = &call.request {
+                if let Some(reply) = self.state.lock().unwrap().wait_replies.pop_front() {
+                    return reply;
+                }
+                if !self.chains.lock().unwrap().list_credits(&wait.exits).is_empty() {
+                    break;
+                }
+                tokio::time::sleep(Duration::from_millis(2)).await;
             }
             while let ChainRequest::ReadTransfers(poll) = &call.request
                 && poll.from_height > self.chains.lock().unwrap().get_height(chain)

@@ -294,7 +294,7 @@ mod tests {
         }
     }
 
-    fn build_gateway() -> (Gateway, Arc<MockBackend>) {
+    fn build_gateway() -> (Arc<Gateway>, Arc<MockBackend>) {
         let mut network = TestNetwork::new(2, Amount(100), Position(0));
         let input = network.build_input(0, Vec::new(), vec![build_withdrawal(1, 5)]);
         let (epoch, _) = network.execute_epoch(0, input).unwrap();

@@ -119,11 +119,18 @@ impl Generator {
 
     /// Draws the target of a call that is sent once. A replica may be a stale leader.
     fn draw_target(&self) -> Target {
-        match self.client.draw_below(6) {
+        match self.client.draw_below(7) {
             0 => Target::Leader,
             1 | 2 => Target::Gateway,
+            3 => self.draw_waiting_target(),
             _ => Target::Replica(self.draw_index(REPLICA_COUNT.into()) as u8),
         }
+    }
+
+    /// Some calls expire on their way to the chain, some while they wait, and some not at all.
+    fn draw_waiting_target(&self) -> Target {
+        let max_timeout_ms = [20, 500, 5_000][self.draw_index(3)];
+        Target::WaitingGateway { timeout_ms: self.client.draw_below(max_timeout_ms) as u32 }
     }
 
     /// Prefers the latest `items`, whose state is still changing.

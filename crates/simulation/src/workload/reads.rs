@@ -4,6 +4,7 @@ use buttonwood_messages::chain::{
     ChainRequest, GetBalances, GetCertificate, GetClaim, GetClaimProof, GetExitStatus,
     GetOperation, ReadEpochs, ReadTransfers,
 };
+use buttonwood_messages::credit_waits::WaitForCredits;
 use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
 use buttonwood_protocol::{ChainId, Height, TransferKind};
 
@@ -24,8 +25,9 @@ impl Generator {
             ChainRequest::GetExitStatus(_)
                 | ChainRequest::ReadTransfers(_)
                 | ChainRequest::ReadEpochs(_)
+                | ChainRequest::WaitForCredits(_)
         );
-        if matches!(target, Target::Gateway) && !has_public_call {
+        if matches!(target, Target::Gateway | Target::WaitingGateway { .. }) && !has_public_call {
             target = Target::Leader;
         }
         drop(self.client.send_request(chain, target, request).await);
@@ -39,7 +41,7 @@ impl Generator {
             true => self.draw_item(&knowledge.acknowledged_claims),
             false => draw_exit().map(|(exit, _)| exit),
         };
-        Some(match self.client.draw_below(17) {
+        Some(match self.client.draw_below(18) {
             0..=2 => {
                 let exit = draw_claim()?;
                 (exit.destination, GetClaim { source: exit.source, position: exit.position }.into())
@@ -87,6 +89,13 @@ impl Generator {
                     max_count: 4,
                 };
                 (self.draw_chain(), call.into())
+            }
+            16 => {
+                let exit = draw_claim()?;
+                let others = knowledge.exits.iter().rev().take(8).map(|(exit, _)| *exit);
+                let exits = others.chain([exit]).filter(|it| it.destination == exit.destination);
+                let call = WaitForCredits { exits: exits.collect(), reports_holds: true };
+                (exit.destination, call.into())
             }
             _ => return None,
         })

@@ -39,7 +39,14 @@ impl Generator {
             operations.push(operations[0].clone());
         }
         self.knowledge.lock().operations.extend(operations.iter().cloned());
-        tokio::join!(biased; self.transfer(operations.clone()), self.repeat_operations(operations));
+        let first_attempt = async {
+            if self.draw_one_in(3) {
+                let call = SubmitOperations { operations: operations.clone() };
+                drop(self.client.call_chain(chain, self.draw_waiting_target(), call).await);
+            }
+            self.transfer(operations.clone()).await;
+        };
+        tokio::join!(biased; first_attempt, self.repeat_operations(operations.clone()));
     }
 
     async fn send_burst(&self, chain: ChainId) {

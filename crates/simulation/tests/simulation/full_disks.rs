@@ -85,6 +85,8 @@ fn a_chain_that_fills_a_followers_disk_is_refused_until_space_is_freed() {
         "retrying",
         |client| async move { client.submit_operations(refused).await },
     );
+    // Claiming each of the exits alone may use up the destination's own allowance.
+    set_available_bytes(&mut cluster, neighbour, DISK_BYTES / 2);
     settle_and_check(&mut cluster);
 }
 

@@ -27,3 +27,4 @@ mod submissions;
 mod support;
 mod time;
 mod transfer_latency;
+mod waits;

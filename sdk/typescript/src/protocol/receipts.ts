@@ -129,6 +129,24 @@ export function verifyClaimReceipt(registry: Registry, encoded: Uint8Array): Cla
   return { encoded, certificate, exit };
 }
 
+/** Throws `VERIFICATION_FAILED` unless `encoded` proves the credit of exactly `encodedExit`. */
+export function verifyCreditOfExit(
+  registry: Registry,
+  encoded: Uint8Array | undefined,
+  encodedExit: Uint8Array,
+): ClaimReceipt {
+  checkProof(encoded !== undefined, "the claim receipt is missing");
+  const credit = verifyClaimReceipt(registry, encoded);
+  // The body of a claim receipt starts with its exit.
+  const { body } = registry.verifyReceiptCertificate(encoded);
+  checkProof(
+    equalBytes(body.subarray(0, encodedExit.length), encodedExit) &&
+      credit.certificate.header.chain === credit.exit.destination,
+    "the credit is of another exit; a recovery may have voided the receipt",
+  );
+  return credit;
+}
+
 /** Checks that the encoded transfers are the complete list of their `kind` in a certified epoch. */
 export function verifyEpochTransfers(
   registry: Registry,

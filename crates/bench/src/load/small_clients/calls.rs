@@ -50,10 +50,10 @@ pub(super) struct Caller<'a> {
 impl<'a> Caller<'a> {
     /// The clients take turns by `number`.
     pub fn new(shared: &'a SmallClients, recording: &'a RecordingClient, number: usize) -> Self {
-        let RetryPolicy { initial_backoff, max_backoff, .. } = RetryPolicy::default();
+        let initial_backoff = RetryPolicy::default().initial_backoff;
         let backoff = match shared.options.polling {
             true => POLLING_BACKOFF,
-            false => Backoff::new(initial_backoff, max_backoff),
+            false => Backoff::new(initial_backoff, RetryPolicy::FAILOVER_BACKOFF),
         };
         Self { shared, client: &shared.clients[number % shared.clients.len()], recording, backoff }
     }

@@ -1,0 +1,96 @@
+//! The times that a request's `timeout_ms` and its RPC deadline set.
+
+use std::time::Duration;
+
+use buttonwood_api::limits::MAX_TIMEOUT_MS;
+use buttonwood_api::proto;
+use buttonwood_messages::chain::CALL_TIMEOUT;
+use tokio::time::Instant;
+
+use crate::chain_search::CHAIN_TIMEOUT;
+
+/// An RPC deadline beyond this never comes before the response.
+const MAX_RPC_TIME: Duration = Duration::from_secs(3_600);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Deadlines {
+    /// After it, no operation is admitted, and no wait goes on.
+    pub timeout: Instant,
+    /// Leaves the response time to reach its client before the RPC deadline.
+    response: Instant,
+}
+
+pub(crate) trait TimedRequest {
+    fn get_timeout_ms(&self) -> Option<u32> {
+        None
+    }
+}
+
+impl TimedRequest for proto::WithdrawRequest {}
+impl TimedRequest for proto::TransferRequest {}
+impl TimedRequest for proto::CreateTokenRequest {}
+impl TimedRequest for proto::MintTokenRequest {}
+
+macro_rules! expose_timeouts {
+    ($($request:ident),*) => {$(
+        impl TimedRequest for proto::$request {
+            fn get_timeout_ms(&self) -> Option<u32> {
+                self.timeout_ms
+            }
+        }
+    )*};
+}
+
+expose_timeouts!(Operation, SubmitBatchRequest, WaitForSettlementRequest);
+
+impl Deadlines {
+    /// `rpc_time` is what is left of the call's `grpc-timeout` or `connect-timeout-ms`.
+    pub fn new(timeout_ms: Option<u32>, rpc_time: Option<Duration>) -> Self {
+        let timeout = timeout_ms.map(|ms| Duration::from_millis(ms.min(MAX_TIMEOUT_MS).into()));
+        let response_time = rpc_time.unwrap_or(MAX_RPC_TIME).min(MAX_RPC_TIME) / 10 * 9;
+        let max_timeout = response_time - CHAIN_TIMEOUT.min(response_time / 4);
+        let now = Instant::now();
+        Self {
+            timeout: now + timeout.unwrap_or(CALL_TIMEOUT).min(max_timeout),
+            response: now + response_time,
+        }
+    }
+
+    /// Returns when to give up a read that starts now, and that the response needs.
+    pub fn compute_read_deadline(self) -> Instant {
+        self.response.min(Instant::now() + CHAIN_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_and_last_read_end_before_the_rpc_deadline() {
+        let compute_times_ms = |(timeout_ms, rpc_time_ms): (_, Option<u64>)| {
+            let deadlines = Deadlines::new(timeout_ms, rpc_time_ms.map(Duration::from_millis));
+            let times = [deadlines.timeout, deadlines.compute_read_deadline()];
+            times.map(|time| (time - Instant::now()).as_millis())
+        };
+        let cases = [
+            (None, None),
+            (Some(u32::MAX), Some(u64::MAX)),
+            (Some(100), Some(20_000)),
+            (Some(60_000), Some(20_000)),
+            (None, Some(2_000)),
+            (None, Some(0)),
+        ];
+        assert_eq!(
+            cases.map(compute_times_ms),
+            [
+                [15_000, 3_000],
+                [60_000, 3_000],
+                [100, 3_000],
+                [15_000, 3_000],
+                [1_350, 1_800],
+                [0, 0]
+            ]
+        );
+    }
+}

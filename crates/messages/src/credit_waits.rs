@@ -1,0 +1,28 @@
+//! A long poll at a destination for the credits of exits.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ClaimReceipt, Exit};
+
+pub const MAX_WAITED_EXITS: usize = 1_000;
+/// Leaves time to build the receipts within `CALL_TIMEOUT`.
+pub const MAX_CREDIT_WAIT: Duration = Duration::from_secs(10);
+
+/// Answered once some of `exits` have an outcome, with those. The reply is empty if none has one
+/// within the call's timeout or [`MAX_CREDIT_WAIT`], which proves nothing about them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WaitForCredits {
+    pub exits: Vec<Exit>,
+    /// Whether [`WaitOutcome::Held`] is an outcome.
+    pub reports_holds: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum WaitOutcome {
+    /// The credit of the exit's source position. After a recovery, that may be another exit.
+    Credited(ClaimReceipt),
+    /// The policy does not claim the exit. This is not linearizable, so it is only a reason to read
+    /// the exit's status.
+    Held,
+}

@@ -1,0 +1,36 @@
+# Waiting for settlement instead of polling
+
+**Problem.** No call waited for a credit. The Rust SDK polled `IsClaimed` from 10 ms on, and the TypeScript SDK `GetTransferStatus`, so a transfer took three calls, and more as latency grew.
+Each poll costs a gateway an HTTP request and a sequencer a quorum round. 4,000 polling clients reached 6,000 transfers/s where four streams reached 100,000, and after an overload the polls kept the network down.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The gateway subscribes to each destination's credits, and matches waits itself | Rejected by counting. Every gateway would receive every credit of a chain for one waiter, and build the Merkle paths itself. A wait that starts after its credit needs a look-up anyway. |
+| Each wait watches the chain's certified height | Rejected by counting. Each epoch would wake every wait, and waits for a stalled source pile up. |
+| A table of waits by source position at the destination's sequencer | Chosen. An epoch costs one look-up for each credit, and nothing while the table is empty. |
+
+A wait registers first and then looks the position up, so a credit is in one of the two. A credit in an epoch that was committed after the call needs no quorum round, by the rule that subscriptions use.
+Only an older one confirms the registry. "No credit yet" from a wait proves nothing and is never shown as a stage: the stage at a timeout is an ordinary linearizable read.
+
+The chain answers as soon as some of a call's exits have an outcome, and the gateway registers the rest again. So the same loop handles partial answers, the 10 s limit of a long poll and a failover.
+
+## Three calls
+
+`Submit` with `wait_for_settlement` and `WaitForSettlement` are unary, for curl. They answer when the last output does, so the SDKs cannot merge unrelated callers' waits into them: one stalled source would hold all.
+The SDKs use the stream `WaitForCredits`. It takes the exits of a receipt, so it needs no read of the source, and it also waits for someone else's manual claim, as `wait_for_settlement` always has.
+
+Browsers have six connections to a server without TLS. The TypeScript SDK therefore keeps three partly filled requests open. When a fourth is due, it aborts the oldest after 250 ms and moves its waits into the new one.
+
+## Earlier bugs that this must not repeat
+
+| Bug | Rule |
+|---|---|
+| [A61](A61-other-credit-settles-transfer.md) | The gateway and both SDKs compare the whole exit |
+| [S13](S13-stalled-chain-blocks-other-statuses.md) | A wait holds items of its destination only. At the chain, waits have their own memory budget, so those for a stalled source refuse no operation. |
+| [A87](S19-A87-lying-destination-answers-for-source.md) | After the source's certificate, a destination's failure or lie gives `UNANSWERED_DESTINATION`, never an error |
+
+A `timeout_ms` above the limit is capped and not refused, because `INVALID_ARGUMENT` from `Submit` would claim that the operation never executes, while an earlier attempt may have.
+
+**Limit.** A policy that starts to hold an exit during a wait is reported only at the timeout, or when the long poll is renewed after 10 s.
