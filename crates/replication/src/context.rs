@@ -18,7 +18,7 @@ use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
 use crate::history::{History, HistoryFile, HistoryState, StoredHistory};
-use crate::leadership::{LeaderCheck, RedirectSeries};
+use crate::leadership::{LeaderCheck, LeaderPolicy, RedirectSeries, create_policy};
 use crate::log::Log;
 use crate::messages::Refusal;
 use crate::peers::Peers;
@@ -77,10 +77,12 @@ pub(crate) struct ReplicaContext {
     /// Weak, because the check holds the replica.
     pub leader_check: OnceLock<Weak<dyn LeaderCheck>>,
     pub leader_contact: LeaderContact,
+    pub leader_policy: Mutex<LeaderPolicy>,
     pub redirects: Mutex<RedirectSeries>,
     /// Set by a follower's `ReportRedirects`, and cleared by the next check of the dependencies.
     pub has_unserved_callers: AtomicBool,
     gate: Mutex<Gate>,
+    started_at: Instant,
 }
 
 impl ReplicaContext {
@@ -178,6 +180,7 @@ impl ReplicaContext {
             directory,
             history_file,
             preferred_leader: watch::Sender::new(settings.preferred_leader),
+            leader_policy: Mutex::new(create_policy(index, &settings)),
             settings,
             state,
             flushed,
@@ -193,6 +196,7 @@ impl ReplicaContext {
             redirects: Mutex::default(),
             has_unserved_callers: AtomicBool::new(false),
             gate: Mutex::new(gate),
+            started_at: Instant::now(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(writer);
@@ -221,6 +225,12 @@ impl ReplicaContext {
     /// Makes a follower apply without delay for a while, from its leader's next message on.
     pub fn suspend_apply_batching(&self) {
         self.commit_batcher.lock().suspend_batching(Instant::now());
+    }
+
+    /// Waits for the next multiple of `interval` since the start, so that periodic tasks share a wake-up.
+    pub async fn wait_for_tick(&self, interval: Duration) {
+        let tick_count = self.started_at.elapsed().div_duration_f64(interval).floor() + 1.0;
+        tokio::time::sleep_until(self.started_at + interval.mul_f64(tick_count)).await;
     }
 
     pub fn lock_gate(&self) -> MutexGuard<'_, Gate> {

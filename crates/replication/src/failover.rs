@@ -10,9 +10,10 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
 use crate::context::ReplicaContext;
+use crate::leadership::choose_successor;
 use crate::messages::AppendService;
 use crate::raft_types::Raft;
-use crate::types::{Vote, list_peers};
+use crate::types::Vote;
 
 /// The time that the other follower gets to notice the same.
 const FIRST_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
@@ -99,7 +100,7 @@ pub(crate) async fn replace_leader_if_stopped(context: &ReplicaContext, peer: u8
     tracing::info!(leader = peer, %error, "the leader has stopped");
 
     drop_lease(raft, vote).await;
-    let is_first = list_peers(peer).next() == Some(peers.own_index);
+    let is_first = choose_successor(peer, *peers.hosts.slow_follower.lock()) == peers.own_index;
     let delay = if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY };
     _ = timeout(delay, context.shorter_log_campaigned.notified()).await;
     if peers.log.get_vote() == Some(vote) && context.may_campaign() {

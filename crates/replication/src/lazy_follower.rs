@@ -1,7 +1,8 @@
 //! [`LazyFollower`]: a commit needs one follower, so the leader sends the other its entries in batches.
 //!
 //! The follower that acknowledges a new entry first is the eager one. When a commit is late, the
-//! lazy one gets its entries at once, and so becomes the eager one if the other has failed.
+//! lazy one gets its entries at once, and so becomes the eager one if the other has failed. So does one
+//! whose host is clearly faster.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -72,6 +73,13 @@ impl LazyFollower {
     pub fn suspend_batching(&self) {
         self.state.lock().suspended_until = Some(Instant::now() + SUSPENSION_TIME);
         self.released.notify_waiters();
+    }
+
+    /// Lets `follower` compete for being the eager one, unless it is.
+    pub fn favor_follower(&self, follower: u8) {
+        if self.state.lock().eager_follower != Some(follower) {
+            self.suspend_batching();
+        }
     }
 
     /// Runs the `proposal` of a command, and suspends batching if that is large or its commit late.

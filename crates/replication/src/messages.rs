@@ -14,7 +14,7 @@ use openraft::raft::{
 };
 
 use crate::history::{HistoryState, LegacyLog};
-use crate::leadership::{LeaderDependency, LeaderFault};
+use crate::leadership::{HostReport, LeaderDependency, LeaderFault, LeaderNote, Offer};
 use crate::raft_types::Types;
 use crate::types::{Entry, HardState, LogId, MAX_COMMAND_BYTES, Vote};
 
@@ -41,6 +41,8 @@ fn are_peers(client: NodeId, server: NodeId) -> bool {
 pub(crate) struct PeerRequest<T> {
     /// The sender's. A replica of another history answers only a probe.
     pub history_id: u64,
+    /// In an append or a heartbeat.
+    pub leader_note: Option<LeaderNote>,
     pub body: T,
 }
 
@@ -167,7 +169,8 @@ pub(crate) enum ControlRequest {
     GetAppliedIndex,
     /// Asks whether the receiver would be a better leader than the sender, which has this fault.
     CompareFitness(LeaderFault),
-    ListMissingDependencies,
+    /// A follower that accepts answers with the dependencies that it lacks.
+    OfferLeadership(Offer),
     Ping,
     /// Asks a follower whether the leader of this vote is silent towards it too.
     ConfirmSilence(Vote),
@@ -206,6 +209,7 @@ pub(crate) struct Reply {
     /// The responder's. A connection can outlive the fencing of its peer, so each reply says it.
     pub incarnation: u64,
     pub credential: PublicKey,
+    pub host: HostReport,
     pub body: Result<Response, Refusal>,
 }
 
@@ -254,6 +258,7 @@ pub(crate) enum Response {
     Pong,
     SilenceConfirmed {
         last_log_id: Option<LogId>,
+        slow_follower: Option<u8>,
     },
     LogEntry(Entry),
     LastLogId(Option<LogId>),

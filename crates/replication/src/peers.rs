@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use crate::ReplicationSettings;
 use crate::history::{HistoryFence, HistoryState};
 use crate::lazy_follower::LazyFollower;
-use crate::leadership::FITNESS_CALL_TIMEOUT;
+use crate::leadership::{FITNESS_CALL_TIMEOUT, HostReport, LeaderNote, PeerHosts};
 use crate::log::Log;
-use crate::messages::{ControlRequest, ControlService, Refusal, Reply, Response};
+use crate::messages::{ControlRequest, ControlService, PeerRequest, Refusal, Reply, Response};
 use crate::pre_vote_block::PreVoteBlock;
 use crate::purge::LogPins;
 use crate::slow_heartbeats::SlowHeartbeats;
@@ -59,6 +59,7 @@ pub(crate) struct Peers {
     /// openraft purges nothing that it is sending, so the stream of a follower that lacks this entry is ended.
     pub overdue_purge_index: Mutex<Option<u64>>,
     pub lazy_follower: LazyFollower,
+    pub hosts: PeerHosts,
     pub pre_vote_block: PreVoteBlock,
     pub temporary_fence: TemporaryFence,
     pub own_index: u8,
@@ -108,6 +109,7 @@ impl Peers {
             lazy_follower: LazyFollower::new(Duration::from_millis(
                 settings.lazy_follower_interval_ms.into(),
             )),
+            hosts: PeerHosts::default(),
             pre_vote_block: PreVoteBlock::new(election_timeout),
             temporary_fence: TemporaryFence::default(),
             own_index,
@@ -123,6 +125,29 @@ impl Peers {
 
     pub fn get_node_id(&self, index: u8) -> NodeId {
         NodeId::Replica { group: self.group, index }
+    }
+
+    /// Counts the running sync, so that a follower whose disk has stalled does not look fast.
+    pub fn build_host_report(&self) -> HostReport {
+        self.build_report_with_sync(self.log.get_sync_age())
+    }
+
+    /// Ignores the running sync. An idle follower has not met a stall that all disks share, so only
+    /// `LeaderFault::StalledSync`, which makes it sync, can tell whether it is faster.
+    pub fn build_leader_report(&self) -> HostReport {
+        self.build_report_with_sync(Duration::ZERO)
+    }
+
+    fn build_report_with_sync(&self, sync_age: Duration) -> HostReport {
+        let page = self.endpoint.get_host().get_page();
+        HostReport::new(page.get_load(), page.get_congestion_factor(), sync_age)
+    }
+
+    /// Builds an append or a heartbeat.
+    pub fn build_leader_request<T>(&self, body: T) -> PeerRequest<T> {
+        let (host, slow_follower) = (self.build_leader_report(), *self.hosts.slow_follower.lock());
+        let leader_note = Some(LeaderNote { host, slow_follower });
+        PeerRequest { leader_note, ..self.history.build_request(body) }
     }
 
     /// See [`Watermark::record_commit`].
@@ -202,7 +227,8 @@ impl Peers {
             Ok(response)
         };
         let NodeRecord { incarnation, credential, .. } = self.own_record.record;
-        Reply { incarnation, credential, body: handle_if_current.await }
+        let body = handle_if_current.await;
+        Reply { incarnation, credential, host: self.build_host_report(), body }
     }
 
     /// Returns the response in a `reply` from replica `index`, unless its sender has been replaced.
@@ -212,6 +238,7 @@ impl Peers {
         }
         self.temporary_fence.check_peer(index, reply.incarnation)?;
         self.check_credential(index, reply.incarnation, reply.credential)?;
+        self.hosts.record_report(index, reply.host);
         Ok(reply.body?)
     }
 
@@ -226,12 +253,15 @@ impl Peers {
     ) -> Result<Response, PeerError> {
         let timeout = match request {
             ControlRequest::Vote(_) => self.call_timeout.max(VOTE_TIMEOUT),
-            ControlRequest::CompareFitness(_) | ControlRequest::ListMissingDependencies => {
+            ControlRequest::CompareFitness(_) | ControlRequest::OfferLeadership(_) => {
                 FITNESS_CALL_TIMEOUT
             }
             _ => self.call_timeout,
         };
-        let request = self.history.build_request(request.clone());
+        let request = match request {
+            ControlRequest::Heartbeat(_) => self.build_leader_request(request.clone()),
+            _ => self.history.build_request(request.clone()),
+        };
         self.accept_reply(index, self.get_control_client(index).call(&request, timeout).await?)
     }
 }

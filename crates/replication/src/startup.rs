@@ -14,7 +14,7 @@ use crate::failover::{campaign_if_former_leader, replace_outdated_candidates};
 use crate::failure_detector::replace_silent_leaders;
 use crate::gate_rounds::{GateRounds, Restarting};
 use crate::history::{LegacyLog, record_catch_up, save_history_file};
-use crate::leadership::{follow_leader_preference, hand_over_on_fault};
+use crate::leadership::{hand_over_on_fault, run_leader_policy};
 use crate::log_adapter::LogStorage;
 use crate::messages::{ControlRequest, ProbeResponse, Response};
 use crate::network::Network;
@@ -64,7 +64,10 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     tasks.spawn(request_fresh_heartbeats(context.clone(), raft.clone()));
     tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());
-    tasks.spawn(async move { hand_over_on_fault(&task_context, &task_raft).await });
+    tasks.spawn(async move {
+        let (context, raft) = (&*task_context, &task_raft);
+        tokio::join!(biased; hand_over_on_fault(context, raft), run_leader_policy(context, raft));
+    });
     let (task_context, task_raft) = (context.clone(), raft.clone());
     tasks.spawn(async move { replace_outdated_candidates(&task_context, &task_raft).await });
     tokio::join!(
@@ -73,7 +76,6 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
         campaign_if_former_leader(&context, raft, stored_vote.filter(|vote| vote.term >= term_floor)),
         publish_roles(&context, raft),
         purge_after_flushes(&context, raft),
-        follow_leader_preference(&context),
     );
 }
 

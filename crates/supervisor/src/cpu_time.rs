@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::NodeId;
+use buttonwood_runtime::Host;
+use procfs_core::FromRead;
 use procfs_core::process::Stat;
-use procfs_core::{ExplicitSystemInfo, FromRead, FromReadSI, KernelStats};
-use rustix::param::{clock_ticks_per_second, page_size};
+use rustix::param::clock_ticks_per_second;
 
 /// Everything but `time_ms` needs Linux's `/proc`.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -15,10 +16,10 @@ pub struct CpuSample {
     pub time_ms: u64,
     /// Since each node's process started.
     pub cpu_times_ms: BTreeMap<NodeId, u64>,
-    /// How long the machine's cores have run since it booted.
-    pub busy_time_ms: u64,
-    /// How long they have waited for the hypervisor.
-    pub steal_time_ms: u64,
+    /// What the affinity mask and the cgroup's quota allow, or 0 if that is unknown.
+    pub centicores: u32,
+    /// Of the CPU time that the machine has recently asked its hypervisor for.
+    pub stolen_percent: u8,
 }
 
 impl CpuSample {
@@ -29,20 +30,13 @@ impl CpuSample {
             let stat = Stat::from_file(format!("/proc/{process_id}/stat")).ok()?;
             Some((node, convert_to_ms(stat.utime + stat.stime)))
         });
-        let mut sample = Self { cpu_times_ms: cpu_times_ms.collect(), ..Self::default() };
-        let system = ExplicitSystemInfo {
-            boot_time_secs: 0,
-            ticks_per_second: clock_ticks_per_second(),
-            page_size: page_size() as u64,
-            is_little_endian: cfg!(target_endian = "little"),
-        };
-        if let Ok(KernelStats { total, .. }) = KernelStats::from_file("/proc/stat", &system) {
-            let interrupts = total.irq.unwrap_or(0) + total.softirq.unwrap_or(0);
-            sample.busy_time_ms =
-                convert_to_ms(total.user + total.nice + total.system + interrupts);
-            sample.steal_time_ms = convert_to_ms(total.steal.unwrap_or(0));
+        let load = Host::real().get_load();
+        Self {
+            time_ms: 0,
+            cpu_times_ms: cpu_times_ms.collect(),
+            centicores: (load.cores * 100.0) as u32,
+            stolen_percent: (load.stolen_fraction * 100.0) as u8,
         }
-        sample
     }
 
     /// Returns the cores that each node has used since `earlier`, or `None` unless that is earlier.
@@ -55,9 +49,13 @@ impl CpuSample {
         Some(used_cores.collect())
     }
 
-    /// Returns the fraction of the CPU time that the machine has asked for since `earlier` and got.
-    pub fn compute_granted_fraction(&self, earlier: &Self) -> f64 {
-        let busy_ms = self.busy_time_ms.saturating_sub(earlier.busy_time_ms).max(1) as f64;
-        busy_ms / (busy_ms + self.steal_time_ms.saturating_sub(earlier.steal_time_ms) as f64)
+    /// Returns how many of its `configured_cores` the host has got since `earlier`. It is positive.
+    pub fn compute_granted_cores(&self, earlier: &Self, configured_cores: u32) -> f64 {
+        let cores = match self.centicores {
+            0 => f64::from(configured_cores),
+            centicores => f64::from(configured_cores).min(f64::from(centicores) / 100.0),
+        };
+        let stolen_percent = self.stolen_percent.midpoint(earlier.stolen_percent).min(99);
+        cores * f64::from(100 - stolen_percent) / 100.0
     }
 }

@@ -1,7 +1,8 @@
 //! [`LoadBalancer`]: decides from measured CPU time which sequencers leave an overloaded host. No IO.
 //!
 //! It moves only leadership, which needs no key and copies no data. Any choice is safe, because a
-//! leader hands over only to a replica that keeps up. See `journal/load-balancing.md`.
+//! leader hands over only to a replica that keeps up, and whose host is not slower.
+//! See `journal/load-balancing.md`.
 
 #[cfg(test)]
 mod tests;
@@ -49,7 +50,7 @@ pub(super) struct SequencerMove {
 
 struct HostLoad {
     name: String,
-    /// Without those that the hypervisor gives to other guests.
+    /// Within the host's quota, and without those that the hypervisor gives to other guests.
     core_count: f64,
     /// In cores.
     demand: f64,
@@ -77,8 +78,7 @@ impl Loads {
             let Some(start) = earlier.get(name).map(|start| &start.cpu_sample) else { continue };
             let used_cores = cpu_sample.compute_used_cores(start).unwrap_or_default();
             if used_cores.keys().any(|node| node.get_chain().is_some()) {
-                let core_count =
-                    f64::from(*core_count) * cpu_sample.compute_granted_fraction(start);
+                let core_count = cpu_sample.compute_granted_cores(start, *core_count);
                 let mut host = HostLoad { name: name.clone(), core_count, demand: 0.0 };
                 for (node, cores) in used_cores {
                     let demand = cores + (cores - QUIET_NODE_CORES).max(0.0);

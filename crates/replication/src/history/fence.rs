@@ -47,7 +47,7 @@ impl HistoryFence {
     }
 
     pub fn build_request<T>(&self, body: T) -> PeerRequest<T> {
-        PeerRequest { history_id: self.get_id(), body }
+        PeerRequest { history_id: self.get_id(), leader_note: None, body }
     }
 
     /// Refuses a `request` of another history. The caller keeps the guard until it has handled the body.

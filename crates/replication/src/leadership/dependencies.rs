@@ -70,7 +70,7 @@ fn get_check(context: &ReplicaContext) -> Option<Arc<dyn LeaderCheck>> {
 
 /// Returns those of `dependencies` that this replica lacks. The most important is first, so that the
 /// lesser list is the lesser fault.
-pub(crate) async fn list_missing_dependencies(
+pub(super) async fn list_missing_dependencies(
     context: &ReplicaContext,
     dependencies: &[LeaderDependency],
 ) -> Vec<LeaderDependency> {

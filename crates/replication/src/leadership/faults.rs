@@ -9,14 +9,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_runtime::Backoff;
 use buttonwood_transport::RpcClient;
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dependencies::{check_dependencies, lacks_less};
+use super::handover::{hand_over, hand_over_without_entries};
 use super::symptoms::ProbeSchedule;
-use super::{LeaderDependency, MAX_LEADER_CHECK_TIME, hand_over};
+use super::{LeaderDependency, MAX_LEADER_CHECK_TIME};
 use crate::Role;
 use crate::context::ReplicaContext;
 use crate::log::SYNC_STALL_TIME;
@@ -24,7 +24,7 @@ use crate::messages::{ControlRequest, ControlService, Refusal, Response};
 use crate::raft_types::Raft;
 use crate::types::{LogId, list_peers};
 
-/// Covers a peer's two probes, or the wait for it to apply the leader's entries.
+/// Covers a peer's turn and probes, or the wait for it to apply the leader's entries.
 pub(crate) const FITNESS_CALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 const SYMPTOM_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader that has applied none of its committed entries for this long is waiting for its disk.
@@ -108,29 +108,26 @@ async fn can_lead_other_follower(context: &ReplicaContext, leader: u8) -> bool {
     matches!(response, Ok(Ok(Response::LastLogId(id))) if id <= peers.log.get_last_id())
 }
 
-/// Makes `successor` campaign without this leader's uncommitted entries, which it would wait for in vain.
-async fn hand_over_without_entries(context: &ReplicaContext, successor: u8) {
-    let peers = &context.peers;
-    let Some(vote) = peers.log.get_vote().filter(|vote| vote.voted_for == peers.own_index) else {
-        return;
-    };
-    let request = ControlRequest::TransferLeadership { vote, successor, last_log_id: None };
-    join_all(list_peers(peers.own_index).map(|index| peers.call_peer(index, &request))).await;
-}
-
 /// Runs forever.
 pub(crate) async fn hand_over_on_fault(context: &ReplicaContext, raft: &Raft) {
     let mut role = context.role.subscribe();
     // They outlast terms, so that replicas which pass the test but fail as leaders take turns slowly.
-    let [mut sync_backoff, mut role_backoff] =
-        [(); 2].map(|()| Backoff::new(MIN_ATTEMPT_PAUSE, MAX_ATTEMPT_PAUSE));
+    let [mut sync_backoff, mut append_backoff, mut apply_backoff] =
+        [(); 3].map(|()| Backoff::new(MIN_ATTEMPT_PAUSE, MAX_ATTEMPT_PAUSE));
     let mut schedule = ProbeSchedule::new(Instant::now());
-    while role.wait_for(|role| matches!(role, Role::Leader { .. })).await.is_ok() {
+    // A replica that has won an election takes its role only once it has committed an entry.
+    let may_lead =
+        |role: &Role| matches!(role, Role::Leader { .. } | Role::Follower { leader: None });
+    while let Ok(is_leader) =
+        role.wait_for(may_lead).await.map(|role| matches!(*role, Role::Leader { .. }))
+    {
         let (successor, fault) = tokio::select! {
             biased;
             _ = role.changed() => continue,
-            found = watch_syncs(context, &mut sync_backoff) => found,
-            found = Box::pin(watch_symptoms(context, raft, &mut role_backoff, &mut schedule)) => found,
+            found = watch_syncs(context, &mut sync_backoff), if is_leader => found,
+            found = Box::pin(watch_appends(context, raft, &mut append_backoff)) => found,
+            found = Box::pin(watch_applying(context, raft, &mut apply_backoff)), if is_leader => found,
+            found = Box::pin(watch_dependencies(context, &mut schedule)), if is_leader => found,
         };
         tracing::warn!(successor, ?fault, "handing over to a fitter replica");
         match fault {
@@ -162,45 +159,62 @@ async fn watch_syncs(context: &ReplicaContext, backoff: &mut Backoff) -> (u8, Le
     }
 }
 
-/// Returns a successor once appending or applying has stalled, or the role's test fails, here but not there.
-async fn watch_symptoms(
+/// Returns the applied and the committed id.
+pub(super) fn read_progress(raft: &Raft) -> [Option<LogId>; 2] {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    [metrics.last_applied, metrics.local_committed].map(|id| id.map(LogId::from))
+}
+
+/// Returns a successor once the appends to both followers have timed out, and it can send to the other.
+async fn watch_appends(
     context: &ReplicaContext,
     raft: &Raft,
     backoff: &mut Backoff,
-    schedule: &mut ProbeSchedule,
 ) -> (u8, LeaderFault) {
-    let read_ids = || {
-        let metrics = raft.metrics();
-        let metrics = metrics.borrow_watched();
-        [metrics.last_applied, metrics.local_committed].map(|id| id.map(LogId::from))
-    };
-    let (mut progress_id, mut progressed_at) = (None, Instant::now());
     let peers = &context.peers;
-    let (mut last_committed_id, mut committed_at) = (None, Instant::now());
-    let (mut written_id, mut written_at) = (None, Instant::now());
+    let (mut last_committed_id, mut committed_at) = (read_progress(raft)[1], Instant::now());
     loop {
-        sleep(SYMPTOM_INTERVAL).await;
-        let ([applied_id, committed_id], last_id) = (read_ids(), peers.log.get_last_id());
-        if last_id != written_id {
-            (written_id, written_at) = (last_id, Instant::now());
-        } else if written_at.elapsed() >= DISK_PROBE_INTERVAL && peers.log.get_sync_age().is_zero()
-        {
-            peers.log.rewrite_hard_state(false);
-            written_at = Instant::now();
-        }
-        if committed_id != last_committed_id || committed_id >= last_id {
+        context.wait_for_tick(SYMPTOM_INTERVAL).await;
+        let [_, committed_id] = read_progress(raft);
+        if committed_id != last_committed_id || committed_id >= peers.log.get_last_id() {
             (last_committed_id, committed_at) = (committed_id, Instant::now());
         }
         let timeout_times = *peers.append_timeout_times.lock();
         if list_peers(peers.own_index).all(|it| timeout_times[usize::from(it)] > Some(committed_at))
+            && peers
+                .log
+                .get_vote()
+                .is_some_and(|it| it.is_committed && it.voted_for == peers.own_index)
         {
             backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
             let fault = LeaderFault::LostAppends { leader: peers.own_index };
             if let Some(successor) = find_fitter_peer(context, &fault).await
-                && read_ids()[1] == committed_id
+                && read_progress(raft)[1] == committed_id
             {
                 return (successor, fault);
             }
+        }
+    }
+}
+
+/// Returns a successor once applying has stalled here but not there. It also tests an idle log's disk.
+async fn watch_applying(
+    context: &ReplicaContext,
+    raft: &Raft,
+    backoff: &mut Backoff,
+) -> (u8, LeaderFault) {
+    let log = &context.peers.log;
+    let (mut progress_id, mut progressed_at) = (None, Instant::now());
+    let (mut written_id, mut written_at) = (None, Instant::now());
+    loop {
+        context.wait_for_tick(SYMPTOM_INTERVAL).await;
+        let ([applied_id, committed_id], last_id) = (read_progress(raft), log.get_last_id());
+        if last_id != written_id {
+            (written_id, written_at) = (last_id, Instant::now());
+        } else if written_at.elapsed() >= DISK_PROBE_INTERVAL && log.get_sync_age().is_zero() {
+            log.rewrite_hard_state(false);
+            written_at = Instant::now();
         }
         if applied_id != progress_id || applied_id >= committed_id {
             (progress_id, progressed_at) = (applied_id, Instant::now());
@@ -211,11 +225,21 @@ async fn watch_symptoms(
             backoff.wait_for_attempt(BACKOFF_RESET_TIME).await;
             let fault = LeaderFault::StalledApply { committed_id };
             if let Some(successor) = find_fitter_peer(context, &fault).await
-                && read_ids()[0] == applied_id
+                && read_progress(raft)[0] == applied_id
             {
                 return (successor, fault);
             }
-        } else if let Some(found) = check_dependencies(context, schedule).await {
+        }
+    }
+}
+
+async fn watch_dependencies(
+    context: &ReplicaContext,
+    schedule: &mut ProbeSchedule,
+) -> (u8, LeaderFault) {
+    loop {
+        context.wait_for_tick(SYMPTOM_INTERVAL).await;
+        if let Some(found) = check_dependencies(context, schedule).await {
             return found;
         }
     }

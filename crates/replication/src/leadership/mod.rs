@@ -5,13 +5,19 @@
 
 mod dependencies;
 mod faults;
-mod preference;
+mod handover;
+mod moves;
+mod peer_hosts;
+mod policy;
+mod speed;
 mod symptoms;
 
+pub(crate) use dependencies::report_redirect;
 pub use dependencies::{LeaderCheck, LeaderDependency, MAX_LEADER_CHECK_TIME};
-pub(crate) use dependencies::{list_missing_dependencies, report_redirect};
 pub(crate) use faults::{FITNESS_CALL_TIMEOUT, LeaderFault, compare_fitness, hand_over_on_fault};
-pub(crate) use preference::{
-    follow_leader_preference, hand_over, hand_over_before_stop, report_applied_index,
-};
+pub(crate) use handover::hand_over_before_stop;
+pub(crate) use moves::{answer_offer, create_policy, report_applied_index, run_leader_policy};
+pub(crate) use peer_hosts::{LeaderNote, PeerHosts, choose_successor};
+pub(crate) use policy::{LeaderPolicy, Offer};
+pub(crate) use speed::HostReport;
 pub(crate) use symptoms::RedirectSeries;

@@ -12,5 +12,6 @@ mod random_faults;
 mod repairs;
 mod restart_gate;
 mod slow_disks;
+mod slow_hosts;
 mod slow_links;
 mod storage_faults;

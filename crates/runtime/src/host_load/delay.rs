@@ -1,4 +1,4 @@
-//! Estimates how late a host's timers fire, and how much that lengthens its nodes' timeouts.
+//! Estimates the mean of a host's delays, and how much it lengthens the nodes' timeouts.
 //!
 //! Their peers on the same machine then wait too, and a hedge or an election would only add load.
 
@@ -12,7 +12,10 @@ const MAX_FACTOR: f64 = 12.0;
 /// The factor rises at once, and falls at this rate, so that the next burst finds it high.
 const FACTOR_HALF_LIFE: Duration = Duration::from_secs(2);
 /// One freeze of the machine counts for no more, so that it is forgotten within a few seconds.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(250);
+const MAX_DELAY: Duration = Duration::from_millis(250);
+
+/// The nodes' waits count as at least this many, so that one preemption does not decide their mean.
+const MIN_WAKEUP_COUNT: u64 = 32;
 
 pub(crate) fn compute_congestion_factor(mean_delay: Duration) -> f64 {
     mean_delay.div_duration_f64(MAX_HARMLESS_DELAY).clamp(1.0, MAX_FACTOR)
@@ -23,10 +26,10 @@ pub(super) struct DelayEstimator {
     factor: f64,
     /// Of the unfinished sample.
     delay_sum: Duration,
-    timer_count: u32,
+    delay_count: u32,
     /// The finished samples' weighted sums.
     recent_delay_sum: Duration,
-    recent_timer_count: f64,
+    recent_delay_count: f64,
 }
 
 impl DelayEstimator {
@@ -35,23 +38,29 @@ impl DelayEstimator {
     }
 
     pub fn get_mean_delay(&self) -> Duration {
-        self.recent_delay_sum.div_f64(self.recent_timer_count.max(1.0))
+        self.recent_delay_sum.div_f64(self.recent_delay_count.max(1.0))
     }
 
     pub fn record_timer(&mut self, delay: Duration) {
-        self.delay_sum += delay.min(MAX_TIMER_DELAY);
-        self.timer_count += 1;
+        self.delay_sum += delay.min(MAX_DELAY);
+        self.delay_count += 1;
+    }
+
+    /// Takes all delays of one sample.
+    pub fn record_waits(&mut self, total_time: Duration, wakeup_count: u64) {
+        let count = u32::try_from(wakeup_count.max(MIN_WAKEUP_COUNT)).unwrap_or(u32::MAX);
+        (self.delay_sum, self.delay_count) = (total_time.min(MAX_DELAY * count), count);
     }
 
     /// `elapsed` is the time since the previous sample.
     pub fn finish_sample(&mut self, elapsed: Duration) {
         let (sum, count) =
-            (std::mem::take(&mut self.delay_sum), std::mem::take(&mut self.timer_count));
+            (std::mem::take(&mut self.delay_sum), std::mem::take(&mut self.delay_count));
         let decayed_factor = self.factor * (-elapsed.div_duration_f64(FACTOR_HALF_LIFE)).exp2();
         self.factor = decayed_factor.max(compute_congestion_factor(sum / count.max(1)));
-        let decay = compute_decay(elapsed.min(MAX_TIMER_DELAY * 2));
+        let decay = compute_decay(elapsed.min(MAX_DELAY * 2));
         self.recent_delay_sum = self.recent_delay_sum.mul_f64(decay) + sum;
-        self.recent_timer_count = self.recent_timer_count * decay + f64::from(count);
+        self.recent_delay_count = self.recent_delay_count * decay + f64::from(count);
     }
 }
 

@@ -9,6 +9,7 @@ use std::{env, fs, io, thread};
 use super::cpu_counters::{CpuCounters, CpuEstimator};
 use super::delay::DelayEstimator;
 use super::page::PAGE_BYTES;
+use super::run_queue::sample_thread_if_due;
 use super::{HostLoad, HostPage, SAMPLE_INTERVAL};
 
 /// The path of the supervisor's descriptor of the page, below `/proc`.
@@ -71,6 +72,7 @@ fn open_shared_page(path: &std::ffi::OsStr) -> io::Result<HostPage> {
 }
 
 /// Returns the supervisor's page. A process without one starts to measure the host at the first call.
+/// The calling thread adds its own waits.
 pub(crate) fn get_process_page() -> &'static Arc<HostPage> {
     static PAGE: LazyLock<Arc<HostPage>> = LazyLock::new(|| {
         if let Some(path) = env::var_os(VARIABLE) {
@@ -86,6 +88,7 @@ pub(crate) fn get_process_page() -> &'static Arc<HostPage> {
             Arc::new(HostPage::create_private())
         })
     });
+    sample_thread_if_due(&PAGE);
     &PAGE
 }
 
@@ -97,24 +100,31 @@ fn start_measuring(page: HostPage) -> io::Result<Arc<HostPage>> {
 }
 
 fn run_meter(page: &Weak<HostPage>) {
-    let (mut delays, mut cpu) = (DelayEstimator::default(), CpuEstimator::default());
+    let ([mut timers, mut waits], mut cpu) =
+        (<[DelayEstimator; 2]>::default(), CpuEstimator::default());
     let (started_at, mut sampled_at) = (Instant::now(), Instant::now());
     cpu.add_sample(CpuCounters::read(), Duration::ZERO);
     loop {
         let due_time = Instant::now() + TIMER_INTERVAL;
         thread::sleep(TIMER_INTERVAL);
         let now = Instant::now();
-        delays.record_timer(now - due_time);
+        timers.record_timer(now - due_time);
         let Some(page) = page.upgrade() else { return };
         page.set_time(now - started_at);
         let elapsed = now - sampled_at;
         if elapsed >= SAMPLE_INTERVAL {
             sampled_at = now;
-            delays.finish_sample(elapsed);
+            let (wait_time, wakeup_count) = page.take_waits();
+            waits.record_waits(wait_time, wakeup_count);
+            timers.finish_sample(elapsed);
+            waits.finish_sample(elapsed);
             cpu.add_sample(CpuCounters::read(), elapsed);
             page.decay_sync_times(elapsed);
-            let load = HostLoad { cpu_delay: delays.get_mean_delay(), ..cpu.get_load() };
-            page.publish_load(load, delays.get_factor());
+            let cpu_delay = timers.get_mean_delay().max(waits.get_mean_delay());
+            page.publish_load(
+                HostLoad { cpu_delay, ..cpu.get_load() },
+                timers.get_factor().max(waits.get_factor()),
+            );
         }
     }
 }

@@ -1,12 +1,13 @@
 //! One measure of a host's speed, which its supervisor takes and all its nodes read.
 //!
-//! The measure lives in one page of shared memory, so reading it needs no system call, and an idle node
+//! The measure lives in one page of shared memory, so reading it is cheap, and an idle node
 //! never wakes for it. See `journal/host-load.md`.
 
 mod cpu_counters;
 mod delay;
 mod meter;
 mod page;
+mod run_queue;
 
 use std::time::Duration;
 
@@ -25,7 +26,8 @@ const MEAN_HALF_LIFE: Duration = Duration::from_millis(750);
 /// Means over about the last second. The default is a host about which nothing is known.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct HostLoad {
-    /// How late a timer fires: the wait for a CPU, with steal and throttling. An idle host has about 0.1 ms.
+    /// How late a timer fires, which includes steal and throttling, or how long the nodes' threads wait for a CPU
+    /// after a wake-up, whichever is more. An idle host has about 0.2 ms.
     pub cpu_delay: Duration,
     /// Of the small log writes of the host's replicas.
     pub sync_time: Duration,

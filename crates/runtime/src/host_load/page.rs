@@ -21,11 +21,9 @@ pub enum HostTurn {
     AcceptLeadership,
     /// Probing a leader's dependencies.
     Probe,
-    /// Receiving entries and snapshots that no commit waits for.
-    CatchUp,
 }
 
-const TURN_KIND_COUNT: usize = HostTurn::CatchUp as usize + 1;
+const TURN_KIND_COUNT: usize = HostTurn::Probe as usize + 1;
 
 /// The layout of the page. All zeros is a valid start.
 #[repr(C)]
@@ -42,6 +40,9 @@ struct Fields {
     /// Weighted sums, to which the replicas add.
     sync_time_us: AtomicU64,
     sync_weight: AtomicU64,
+    /// The nodes' waits for a CPU since the meter's last sample.
+    wait_time_us: AtomicU64,
+    wakeup_count: AtomicU64,
     next_turn_times_us: [AtomicU64; TURN_KIND_COUNT],
 }
 
@@ -120,6 +121,19 @@ impl HostPage {
         fields.sync_time_us.fetch_add(duration.min(MAX_SYNC_TIME).as_micros() as u64, Relaxed);
     }
 
+    pub(super) fn record_waits(&self, total_time: Duration, wakeup_count: u64) {
+        let fields = self.get_fields();
+        fields.wakeup_count.fetch_add(wakeup_count, Relaxed);
+        fields.wait_time_us.fetch_add(total_time.as_micros() as u64, Relaxed);
+    }
+
+    /// Returns the sums of [`Self::record_waits`] since the last call.
+    pub(super) fn take_waits(&self) -> (Duration, u64) {
+        let fields = self.get_fields();
+        let total_time = Duration::from_micros(fields.wait_time_us.swap(0, Relaxed));
+        (total_time, fields.wakeup_count.swap(0, Relaxed))
+    }
+
     /// Lowers the weight of the recorded syncs. The mean of a host without new syncs stays.
     pub(crate) fn decay_sync_times(&self, elapsed: Duration) {
         let (fields, decay) = (self.get_fields(), compute_decay(elapsed));
@@ -172,7 +186,7 @@ mod tests {
         let reserve = |turn| page.reserve_turn(turn, SECOND, SECOND);
         let waits = [HostTurn::Probe; 4].map(reserve);
         assert_eq!(waits, [Some(Duration::ZERO), Some(SECOND), None, None]);
-        assert_eq!(reserve(HostTurn::CatchUp), Some(Duration::ZERO));
+        assert_eq!(reserve(HostTurn::ShedLeadership), Some(Duration::ZERO));
         page.set_time(SECOND);
         assert_eq!(reserve(HostTurn::Probe), Some(SECOND));
         page.set_time(100 * SECOND);

@@ -131,9 +131,7 @@ impl Monitor {
         scrape.add_gauge("buttonwood_node_is_ready", "1 while /readyz succeeds", is_ready.into());
         let version = self.context.registry.get().get_version().0 as f64;
         scrape.add_gauge("buttonwood_node_registry_version", "The cached registry", version);
-        let factor = self.context.get_host().get_platform().get_congestion_factor();
-        let help = "By how much waiting for a CPU lengthens the timeouts";
-        scrape.add_gauge("buttonwood_node_congestion_factor", help, factor);
+        process::collect_host_metrics(self.context.get_host(), &mut scrape);
         process::collect_process_metrics(self.start_time_ms, &mut scrape);
         if let Some(path) = &self.data_directory {
             process::collect_disk_metrics(self.context.get_host(), path, &mut scrape);

@@ -37,3 +37,40 @@ pub fn collect_disk_metrics(host: &Host, data_directory: &Path, scrape: &mut Scr
         scrape.add_gauge(name, help, byte_count as f64);
     }
 }
+
+/// All nodes of one supervisor report the same values.
+pub(super) fn collect_host_metrics(host: &Host, scrape: &mut Scrape) {
+    let help = "By how much waiting for a CPU lengthens the timeouts";
+    scrape.add_gauge(
+        "buttonwood_node_congestion_factor",
+        help,
+        host.get_page().get_congestion_factor(),
+    );
+    let load = host.get_load();
+    for (name, help, value) in [
+        (
+            "cpu_delay_seconds",
+            "How long a thread that wakes waits for a CPU",
+            load.cpu_delay.as_secs_f64(),
+        ),
+        (
+            "sync_seconds",
+            "The mean time of this host's small log writes",
+            load.sync_time.as_secs_f64(),
+        ),
+        ("cores", "The cores that this host's nodes may use", load.cores.into()),
+        ("spare_cores", "Those of them that are idle", load.spare_cores.into()),
+        (
+            "stolen_ratio",
+            "The share of requested CPU time that the hypervisor withholds",
+            load.stolen_fraction.into(),
+        ),
+        (
+            "throttled_ratio",
+            "The share of the CPU quota's periods that are throttled",
+            load.throttled_fraction.into(),
+        ),
+    ] {
+        scrape.add_gauge(&format!("buttonwood_host_{name}"), help, value);
+    }
+}

@@ -21,8 +21,6 @@ struct Network {
     leader_indexes: Vec<u8>,
     samples: Vec<CpuSample>,
     silent_host: Option<usize>,
-    /// A host that waits for the hypervisor as long as it runs.
-    starved_host: Option<usize>,
     /// Each with the second of its decision.
     moves: Vec<(u64, SequencerMove)>,
 }
@@ -47,7 +45,6 @@ impl Network {
             leader_indexes: (0..CHAIN_COUNT).map(|chain| (chain % 3) as u8).collect(),
             samples: vec![CpuSample::default(); HOST_COUNT],
             silent_host: None,
-            starved_host: None,
             moves: Vec::new(),
         }
     }
@@ -83,10 +80,6 @@ impl Network {
                 sample.time_ms = 1000 * self.second;
                 *sample.cpu_times_ms.entry(node).or_default() +=
                     (1000.0 * cores * burst_factor * noise).round() as u64;
-            }
-            if let Some(host) = self.starved_host {
-                self.samples[host].busy_time_ms += 2_000;
-                self.samples[host].steal_time_ms += 2_000;
             }
             let hosts = (0..HOST_COUNT).filter(|host| Some(*host) != self.silent_host);
             let samples = hosts.map(|host| {
@@ -182,10 +175,12 @@ fn a_chain_with_a_replica_on_a_silent_host_does_not_move() {
 }
 
 #[test]
-fn sequencers_leave_a_host_whose_cores_other_guests_use() {
-    let mut network = Network::new();
-    network.starved_host = Some(6);
-    network.run_seconds(120);
-    assert!(network.moves.iter().all(|(_, step)| step.source == "6"), "{:?}", network.moves);
-    assert!(network.compute_used_cores(6) < 0.7 * network.compute_used_cores(7));
+fn sequencers_leave_a_host_whose_cores_other_guests_or_a_quota_take() {
+    for (stolen_percent, centicores) in [(50, 0), (0, 50 * CORE_COUNT)] {
+        let mut network = Network::new();
+        network.samples[6] = CpuSample { stolen_percent, centicores, ..CpuSample::default() };
+        network.run_seconds(120);
+        assert!(network.moves.iter().all(|(_, step)| step.source == "6"), "{:?}", network.moves);
+        assert!(network.compute_used_cores(6) < 0.7 * network.compute_used_cores(7));
+    }
 }
