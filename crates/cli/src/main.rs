@@ -63,7 +63,7 @@ fn main() -> ExitCode {
 fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> Result<(), Failure> {
     core_dumps::forbid_core_dumps()?;
     let report = match command {
-        Command::Deploy(arguments) => run_async(deploy::run_command(arguments, options)),
+        Command::Deploy(arguments) => run_parallel(deploy::run_command(arguments, options)),
         Command::Wallet(command) => wallet::run_command(command),
         Command::Transfer(arguments) => run_async(transfer::run_command(*arguments, options)),
         Command::Token(command) => run_async(tokens::run_command(command, options)),
@@ -73,7 +73,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Query(command) => run_async(queries::run_command(command, options)),
         Command::Listing(command) => run_async(listings::run_command(command, options)),
         Command::Audit(command) => run_async(audit::run_command(command, options)),
-        Command::Operator(arguments) => run_async(operator::run_command(arguments, options)),
+        Command::Operator(arguments) => run_parallel(operator::run_command(arguments, options)),
         Command::Member(arguments) => run_async(member::run_command(arguments, options)),
         Command::AddKey(arguments) => operator::add_key(arguments, options),
         // The other commands print their own output.
@@ -114,5 +114,14 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
 
 fn run_async<T>(future: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.with_action("build the async runtime")?.block_on(future)
+}
+
+/// For a command that connects to every node: the handshakes run on a few worker threads.
+fn run_parallel<T>(future: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    const MAX_WORKER_THREADS: usize = 8;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(core_count.min(MAX_WORKER_THREADS)).enable_all().build();
     runtime.with_action("build the async runtime")?.block_on(future)
 }

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use buttonwood_protocol::{
     Genesis, NetworkId, NodeId, Registry, RegistryVersion, SecretKey, SignedNodeRecord,
@@ -53,6 +54,8 @@ pub struct Deployment {
     genesis: Arc<Genesis>,
     hosts: Arc<BTreeMap<String, BTreeSet<NodeId>>>,
     records: Arc<Mutex<BTreeMap<NodeId, SignedNodeRecord>>>,
+    /// Increases with each change of `records`, under their lock.
+    records_version: Arc<AtomicU64>,
 }
 
 impl Deployment {
@@ -88,6 +91,7 @@ impl Deployment {
             network,
             genesis: Arc::new(genesis),
             records: Arc::new(Mutex::new(records)),
+            records_version: Arc::default(),
         })
     }
 
@@ -95,7 +99,12 @@ impl Deployment {
     pub(crate) fn reload_records(&self) -> Result<(), DeploymentError> {
         let mut records = self.records.lock();
         *records = read_records(&self.root, self.network)?;
+        self.records_version.fetch_add(1, Ordering::SeqCst);
         Ok(())
+    }
+
+    pub(crate) fn get_records_version(&self) -> u64 {
+        self.records_version.load(Ordering::SeqCst)
     }
 
     /// Excludes the operator's other changes until the file is dropped. Returns the deployment read
@@ -252,6 +261,7 @@ impl Deployment {
     ) -> Result<(), DeploymentError> {
         let mut records = self.records.lock();
         records.extend(new_records.into_iter().map(|signed| (signed.record.node, signed)));
+        self.records_version.fetch_add(1, Ordering::SeqCst);
         let bytes = NODE_RECORDS.encode(self.network, &Vec::from_iter(records.values()));
         self.write_network_file(layout::NODE_RECORDS_FILE, &bytes)
     }

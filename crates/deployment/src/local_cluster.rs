@@ -18,14 +18,14 @@ use crate::{
     read_log_tail,
 };
 
-const DEFAULT_READY_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Each process costs a system call.
+const EXIT_POLL_INTERVAL_PER_PROCESS: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     pub command: NodeCommand,
     pub command_overrides: BTreeMap<NodeId, NodeCommand>,
-    pub ready_timeout: Duration,
 }
 
 impl ClusterOptions {
@@ -33,7 +33,6 @@ impl ClusterOptions {
         Self {
             command: NodeCommand::new(buttonwood_executable),
             command_overrides: BTreeMap::new(),
-            ready_timeout: DEFAULT_READY_TIMEOUT,
         }
     }
 }
@@ -102,11 +101,12 @@ impl LocalCluster {
 
     /// Waits as [`Self::start`] does. Fails at once if a node exits meanwhile.
     pub async fn wait_until_ready(&self) -> Result<(), DeploymentError> {
-        let deadline = Instant::now() + self.state.lock().options.ready_timeout;
+        let deadline = Instant::now() + self.operator.compute_ready_timeout();
         let watch_exits = async {
             loop {
                 self.check_nodes()?;
-                sleep(EXIT_POLL_INTERVAL).await;
+                let process_count = self.state.lock().children.len() as u32;
+                sleep(EXIT_POLL_INTERVAL.max(EXIT_POLL_INTERVAL_PER_PROCESS * process_count)).await;
             }
         };
         let prepare = async {

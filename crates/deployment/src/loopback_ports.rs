@@ -1,7 +1,8 @@
 //! [`LoopbackPorts`]: TCP ports that no other local cluster takes, even while a node is down.
 //!
 //! Ports come in blocks. Binding a UDP socket to a block's first port reserves the block: the kernel
-//! arbitrates between processes and users, and releases it when its owner dies.
+//! arbitrates between processes and users, and releases it when its owner dies. The reservation covers
+//! every loopback address, so a network that has used up the blocks uses its own again at 127.0.1.1, 127.0.2.1 and so on.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -43,36 +44,48 @@ impl PortRange {
         }
     }
 
-    /// Returns all blocks, the first choice last. Those that overlap `ephemeral_ports` are the last
-    /// resort: an outgoing connection can take a port before its node listens.
-    fn order_blocks(self, ephemeral_ports: &RangeInclusive<u16>, seed: u64) -> Vec<u16> {
+    /// Returns the blocks that overlap `ephemeral_ports` and the others, each with the first choice last.
+    fn order_blocks(self, ephemeral_ports: &RangeInclusive<u16>, seed: u64) -> [Vec<u16>; 2] {
         let ephemeral_blocks =
             ephemeral_ports.start() / BLOCK_SIZE..=ephemeral_ports.end() / BLOCK_SIZE;
         let (ephemeral, safe): (Vec<_>, Vec<_>) =
             self.get_blocks().rev().partition(|block| ephemeral_blocks.contains(block));
-        let mut groups = [ephemeral, safe];
-        for blocks in &mut groups {
+        [ephemeral, safe].map(|mut blocks| {
             // A random start makes it unlikely that a new network takes the ports of a stopped one.
             let offset = seed.checked_rem(blocks.len() as u64).unwrap_or(0);
             blocks.rotate_left(offset as usize);
-        }
-        groups.concat()
+            blocks
+        })
     }
 }
 
 /// Keep it alive for as long as the ports are in use.
 #[derive(Debug)]
 pub struct LoopbackPorts {
+    /// Where ports are allocated now.
+    ip_address: Ipv4Addr,
     untried_blocks: Vec<u16>,
+    /// The last resort: an outgoing connection can take such a port before its node listens.
+    untried_ephemeral_blocks: Vec<u16>,
     reserved_blocks: BTreeMap<u16, UdpSocket>,
+    /// The reserved blocks that are unused at `ip_address`.
+    reusable_blocks: Vec<u16>,
     unused_ports: Range<u16>,
 }
 
 impl LoopbackPorts {
     pub fn new(range: PortRange) -> Self {
         let ephemeral_ports = read_ephemeral_ports().unwrap_or(DEFAULT_EPHEMERAL_PORTS);
-        let untried_blocks = range.order_blocks(&ephemeral_ports, Host::real().get_random_u64());
-        Self { untried_blocks, reserved_blocks: BTreeMap::new(), unused_ports: 0..0 }
+        let [untried_ephemeral_blocks, untried_blocks] =
+            range.order_blocks(&ephemeral_ports, Host::real().get_random_u64());
+        Self {
+            ip_address: Ipv4Addr::LOCALHOST,
+            untried_blocks,
+            untried_ephemeral_blocks,
+            reserved_blocks: BTreeMap::new(),
+            reusable_blocks: Vec::new(),
+            unused_ports: 0..0,
+        }
     }
 
     /// Reserves the ports of an existing network, unless this value already holds them.
@@ -99,18 +112,48 @@ impl LoopbackPorts {
         Ok(())
     }
 
-    /// Returns `127.0.0.1:port` for a port that is free now.
+    /// Returns a loopback address and port that is free now. Its host is 127.0.0.1 while blocks remain.
     pub fn allocate_address(&mut self) -> Result<String, DeploymentError> {
         loop {
-            if let Some(port) = self.unused_ports.find(|port| probe_port(*port).is_ok()) {
-                return Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST));
+            let ip_address = self.ip_address;
+            if let Some(port) = self.unused_ports.find(|port| probe_port(ip_address, *port).is_ok())
+            {
+                return Ok(format!("{ip_address}:{port}"));
             }
-            let block = self.untried_blocks.pop().ok_or(io::ErrorKind::AddrInUse);
-            let block = block.with_action("find enough free ports on 127.0.0.1")?;
+            let block = self.take_block().ok_or(io::ErrorKind::AddrInUse);
+            let block = block.with_action("find enough free ports on the loopback interface")?;
+            self.unused_ports = block * BLOCK_SIZE..(block + 1) * BLOCK_SIZE;
+        }
+    }
+
+    /// Returns a reserved block that is unused at `ip_address`, which it may advance.
+    fn take_block(&mut self) -> Option<u16> {
+        loop {
+            if let Some(block) = self.reusable_blocks.pop() {
+                return Some(block);
+            }
+            if self.untried_blocks.is_empty() && self.advance_ip_address() {
+                continue;
+            }
+            let block =
+                self.untried_blocks.pop().or_else(|| self.untried_ephemeral_blocks.pop())?;
             if self.reserve_block(block).is_ok() {
-                self.unused_ports = block * BLOCK_SIZE..(block + 1) * BLOCK_SIZE;
+                return Some(block);
             }
         }
+    }
+
+    /// Fails without a reserved block, or on a system that has only 127.0.0.1, such as macOS.
+    fn advance_ip_address(&mut self) -> bool {
+        let index = self.ip_address.octets()[2].checked_add(1);
+        let next = index.map(|index| Ipv4Addr::new(127, 0, index, 1));
+        let Some(next) = next.filter(|next| probe_port(*next, 0).is_ok()) else { return false };
+        if self.reserved_blocks.is_empty() {
+            return false;
+        }
+        self.ip_address = next;
+        self.reusable_blocks = self.reserved_blocks.keys().copied().collect();
+        true
     }
 
     /// Suits the `assign_addresses` parameter of [`crate::generate_network`].
@@ -118,25 +161,56 @@ impl LoopbackPorts {
         &mut self,
         node: NodeId,
     ) -> Result<NodeAddresses, DeploymentError> {
-        // First, so that it shares its block with an address in a node record.
-        let monitoring_address = Some(self.allocate_address()?);
-        let address = self.allocate_address()?;
-        let public_address = has_public_api(node).then(|| self.allocate_address()).transpose()?;
-        Ok(NodeAddresses { monitoring_address, ..NodeAddresses::new(address, public_address) })
+        loop {
+            // First, so that it shares its block with an address in a node record.
+            let monitoring_address = Some(self.allocate_address()?);
+            let first_ip_address = self.ip_address;
+            let address = self.allocate_address()?;
+            let public_address =
+                has_public_api(node).then(|| self.allocate_address()).transpose()?;
+            // Prometheus finds the monitoring port on the host of `address`.
+            if self.ip_address == first_ip_address {
+                let addresses = NodeAddresses::new(address, public_address);
+                return Ok(NodeAddresses { monitoring_address, ..addresses });
+            }
+        }
     }
 }
 
 /// Binds without listening: a process that is being spawned briefly inherits the socket, and a
 /// listening one would keep the port from its node.
-fn probe_port(port: u16) -> io::Result<()> {
+fn probe_port(ip_address: Ipv4Addr, port: u16) -> io::Result<()> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
-    socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    socket.bind((ip_address, port).into())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+    use crate::addresses::remove_port;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_network_that_has_used_up_the_blocks_reuses_its_own_at_other_addresses() {
+        let mut ports = LoopbackPorts::new(PortRange::Temporary);
+        ports.allocate_address().unwrap();
+        ports.untried_blocks.clear();
+        let mut allocated = BTreeSet::new();
+        for _ in 0..100 {
+            let node = ports.allocate_node_addresses(NodeId::Gateway(0)).unwrap();
+            let others = node.public_address.iter().chain(&node.monitoring_address);
+            for address in others.chain([&node.address]) {
+                assert_eq!(remove_port(address), remove_port(&node.address));
+                let block = parse_port(address).unwrap() / BLOCK_SIZE;
+                assert!(ports.reserved_blocks.contains_key(&block), "{address}");
+                assert!(allocated.insert(address.clone()), "{address}");
+            }
+        }
+        assert_eq!(ports.reserved_blocks.len(), 1);
+    }
 
     #[test]
     fn blocks_outside_the_ephemeral_range_are_tried_first() {
@@ -146,10 +220,9 @@ mod tests {
             (PortRange::Persistent, 16_384..=32_767, 10_240..16_384),
             (PortRange::Persistent, 1_024..=65_535, 0..0),
         ] {
-            let mut blocks = range.order_blocks(&ephemeral_ports, 1_000);
-            assert_eq!(blocks.len(), range.get_blocks().len());
+            let [last_blocks, mut first_blocks] = range.order_blocks(&ephemeral_ports, 1_000);
+            assert_eq!(last_blocks.len() + first_blocks.len(), range.get_blocks().len());
             let expected = Vec::from_iter(safe_ports.step_by(BLOCK_SIZE.into()));
-            let mut first_blocks = blocks.split_off(blocks.len() - expected.len());
             first_blocks.sort();
             assert_eq!(
                 Vec::from_iter(first_blocks.iter().map(|block| block * BLOCK_SIZE)),

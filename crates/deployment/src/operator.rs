@@ -1,5 +1,6 @@
 //! [`Operator`]: the admin calls that initialize a network and tell whether it is ready.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use buttonwood_messages::chain::{ChainService, ClientId, ClientRequest, GetCertificate};
@@ -29,11 +30,15 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A stopped replica accepts a connection and never answers.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the operator's open connections.
-const MAX_CONCURRENT_GROUPS: usize = 64;
+const MAX_CONCURRENT_GROUPS: usize = 128;
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const READY_TIMEOUT_PER_CHAIN: Duration = Duration::from_millis(100);
 
 pub struct Operator {
     pub(crate) deployment: Deployment,
     pub(crate) endpoint: Endpoint,
+    /// The version of the deployment's records that the endpoint's directory has.
+    records_version: AtomicU64,
 }
 
 impl Operator {
@@ -50,19 +55,29 @@ impl Operator {
         record: SignedNodeRecord,
         credential: SecretKey,
     ) -> Result<Self, DeploymentError> {
+        let records_version = deployment.get_records_version().into();
         let (genesis, records) = (deployment.get_genesis(), deployment.list_records());
         let endpoint = create_endpoint(Host::real(), genesis, record, credential, &records);
         let registry = deployment.read_registry()?;
         endpoint.set_operator_key(registry.get_operator_key(), registry.get_operator_key_index());
-        Ok(Self { deployment: deployment.clone(), endpoint })
+        Ok(Self { deployment: deployment.clone(), endpoint, records_version })
     }
 
     /// Returns the operator's endpoint, which knows every replacement issued so far.
     pub fn get_endpoint(&self) -> &Endpoint {
-        for record in self.deployment.list_records() {
-            self.endpoint.get_directory().insert_record(record);
+        let version = self.deployment.get_records_version();
+        if version != self.records_version.load(Ordering::SeqCst) {
+            for record in self.deployment.list_records() {
+                self.endpoint.get_directory().insert_record(record);
+            }
+            self.records_version.store(version, Ordering::SeqCst);
         }
         &self.endpoint
+    }
+
+    /// Returns how long one machine may take to start and initialize every node.
+    pub fn compute_ready_timeout(&self) -> Duration {
+        READY_TIMEOUT + READY_TIMEOUT_PER_CHAIN * self.deployment.get_chain_count()
     }
 
     async fn run_for_each_chain<F: Future<Output = Result<(), DeploymentError>>>(

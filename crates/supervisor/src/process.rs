@@ -5,7 +5,6 @@
 //! when its parent dies.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom};
@@ -95,11 +94,7 @@ impl Spawner {
         if node.get_group().is_some() {
             let is_unset = |(name, _): &(&str, _)| std::env::var_os(name).is_none();
             command.envs(REPLICA_MALLOC_SETTINGS.into_iter().filter(is_unset));
-            match self.memories.lock().entry(node) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(SupervisorMemory::create()?),
-            }
-            .lend_to(&mut command)?;
+            self.memories.lock().entry(node).or_default().lend_to(&mut command)?;
         }
         let (reply, receiver) = mpsc::sync_channel(1);
         self.requests.send((command, reply)).expect("the spawning thread is running");

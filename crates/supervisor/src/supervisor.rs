@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::time::Duration;
-use std::{fmt, fs, io};
+use std::{fmt, fs, io, iter};
 
 use buttonwood_protocol::NodeId;
 use buttonwood_runtime::Backoff;
@@ -29,6 +29,8 @@ const REMOVAL_DELAY: Duration = Duration::from_secs(5);
 /// The delay doubles with each restart, until a process has run for `MAX_RESTART_DELAY`.
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(16);
+/// Between two steps the supervisor copies logs, reaps nodes and handles signals.
+const MAX_STARTS_PER_STEP: usize = 256;
 /// How long a node may take to exit after SIGTERM.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -253,8 +255,11 @@ impl Supervisor {
             let wake_time = start_times.fold(self.next_scan_time, Instant::min);
             tokio::select! {
                 Some(result) = self.log_tasks.join_next() => {
-                    let (node, log_tail) = result.expect("copying a log does not panic");
-                    return vec![self.reap_node(node, log_tail)];
+                    let others = Vec::from_iter(iter::from_fn(|| self.log_tasks.try_join_next()));
+                    return Vec::from_iter(iter::once(result).chain(others).map(|result| {
+                        let (node, log_tail) = result.expect("copying a log does not panic");
+                        self.reap_node(node, log_tail)
+                    }));
                 }
                 Some(request) = self.requests.recv() => self.handle_request(request),
                 () = sleep_until(wake_time) => {}
@@ -314,6 +319,7 @@ impl Supervisor {
         let mut due_nodes = Vec::from_iter(due_nodes.map(|(node, _)| *node));
         // The hub starts first, so that the chains' first connections succeed.
         due_nodes.sort_by_key(|node| node.get_chain().is_some());
+        due_nodes.truncate(MAX_STARTS_PER_STEP);
         Vec::from_iter(due_nodes.into_iter().map(|node| {
             let child = self.spawn_node(node).with_action(format_args!("start {node}"));
             let state = self.nodes.get_mut(&node).expect("the node is supervised");

@@ -19,9 +19,8 @@ use tokio::time::{Instant, timeout};
 use crate::failure::Failure;
 use crate::output::{Printer, print_notice};
 
-/// Each chain takes three processes and six ports.
-const MAX_DEVNET_CHAINS: i64 = 1_000;
-const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Each chain takes three processes, and three of the supervisor's descriptors.
+const MAX_DEVNET_CHAINS: i64 = 5_000;
 const SUPERVISOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_ROLE_REQUESTS: usize = 128;
 
@@ -79,7 +78,8 @@ async fn wait_for_supervisor(devnet: &Devnet) -> Result<bool, Failure> {
     }
     print_notice(&format!("waiting for the nodes of supervisor {supervisor}"));
     let operator = Operator::new(&devnet.open()?)?;
-    let mut readiness = pin!(operator.wait_until_ready(Instant::now() + READY_TIMEOUT));
+    let mut readiness =
+        pin!(operator.wait_until_ready(Instant::now() + operator.compute_ready_timeout()));
     loop {
         let result = timeout(SUPERVISOR_POLL_INTERVAL, &mut readiness).await;
         if devnet.find_supervisor()?.is_none() {

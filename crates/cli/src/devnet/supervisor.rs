@@ -12,7 +12,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::time::Instant;
 
-use super::{Devnet, READY_TIMEOUT};
+use super::Devnet;
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::output::Printer;
 use crate::signals::StopSignals;
@@ -79,7 +79,7 @@ async fn wait_until_ready(
         }
     };
     let prepare = async {
-        let deadline = Instant::now() + READY_TIMEOUT;
+        let deadline = Instant::now() + operator.compute_ready_timeout();
         operator.initialize_network(deadline).await?;
         match operator.find_halt(deadline).await? {
             Some(halt) => Ok(Some(halt.to_string())),

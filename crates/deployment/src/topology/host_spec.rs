@@ -14,6 +14,11 @@ const DEFAULT_CORE_COUNT: u16 = 8;
 const DEFAULT_FIRST_PORT: u16 = 7_000;
 const DEFAULT_FIRST_PUBLIC_PORT: u16 = 10_000;
 const DEFAULT_FIRST_MONITORING_PORT: u16 = 13_000;
+/// The ports above 1023 to which Fetch refuses to connect, in browsers and in Node.js.
+const FETCH_BLOCKED_PORTS: [u16; 19] = [
+    1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669,
+    6679, 6697, 10080,
+];
 const MAX_NAME_BYTES: usize = 253;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -208,23 +213,29 @@ impl HostSpec {
         used_ports: &mut BTreeSet<u16>,
     ) -> Result<NodeAddresses, String> {
         let first_ports = [self.first_port, self.first_public_port, self.first_monitoring_port];
-        let mut allocate_port = |first_port: u16| {
+        let mut allocate_port = |first_port: u16, skipped_ports: &[u16]| {
             let mut ports = (first_port..=u16::MAX)
                 .take_while(|port| *port == first_port || !first_ports.contains(port));
-            ports.find(|port| used_ports.insert(*port)).ok_or_else(|| {
-                format!("host {:?} has no free port in its range from {first_port}", self.name)
-            })
+            ports.find(|port| !skipped_ports.contains(port) && used_ports.insert(*port)).ok_or_else(
+                || format!("host {:?} has no free port in its range from {first_port}", self.name),
+            )
         };
-        let public_port =
-            has_public_api(node).then(|| allocate_port(self.first_public_port)).transpose()?;
-        let (port, monitoring_port) =
-            (allocate_port(self.first_port)?, allocate_port(self.first_monitoring_port)?);
+        let allocate_public_port = || allocate_port(self.first_public_port, &FETCH_BLOCKED_PORTS);
+        let public_port = has_public_api(node).then(allocate_public_port).transpose()?;
+        let port = allocate_port(self.first_port, &[])?;
+        let monitoring_port = allocate_port(self.first_monitoring_port, &[])?;
         Ok(self.get_addresses().add_ports(node, port, public_port, Some(monitoring_port)))
     }
 
-    /// Gives `nodes` consecutive ports, in their order.
+    /// Gives `nodes` consecutive ports, in their order. The public ones skip [`FETCH_BLOCKED_PORTS`].
     pub(crate) fn assign_addresses(&self, nodes: &[NodeId]) -> Result<Vec<NodeAddresses>, String> {
         let public_count = nodes.iter().filter(|node| has_public_api(**node)).count();
+        let public_offsets = (0..).filter(|offset| {
+            let port = u16::try_from(usize::from(self.first_public_port) + offset);
+            !port.is_ok_and(|port| FETCH_BLOCKED_PORTS.contains(&port))
+        });
+        let public_offsets = Vec::from_iter(public_offsets.take(public_count));
+        let public_count = public_offsets.last().map_or(0, |offset| offset + 1);
         let mut port_ranges = [
             (usize::from(self.first_port), nodes.len(), "first_port"),
             (usize::from(self.first_public_port), public_count, "first_public_port"),
@@ -236,13 +247,15 @@ impl HostSpec {
             if first_port < next_free_port || first_port + port_count > 1 << 16 {
                 return Err(format!(
                     "the {port_count} ports from {key} = {first_port} overlap the host's other \
-                     ports or lie outside 1 to 65535"
+                     ports or lie outside 1 to 65535; set its first_port, first_public_port and \
+                     first_monitoring_port further apart, or add hosts"
                 ));
             }
             next_free_port = first_port + port_count;
         }
         let addresses = self.get_addresses();
-        let mut public_ports = self.first_public_port..=u16::MAX;
+        let mut public_ports =
+            public_offsets.into_iter().map(|offset| self.first_public_port + offset as u16);
         Ok(Vec::from_iter(nodes.iter().zip(0..).map(|(node, index)| {
             let public_port = has_public_api(*node).then(|| public_ports.next()).flatten();
             addresses.add_ports(
@@ -252,5 +265,27 @@ impl HostSpec {
                 Some(self.first_monitoring_port + index),
             )
         })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_public_port_is_one_that_fetch_blocks() {
+        let host = HostSpec::new("a1", "10.0.0.1", "a");
+        let nodes = Vec::from_iter((0..100).map(NodeId::Gateway));
+        let mut used_ports = BTreeSet::new();
+        let added =
+            nodes.iter().map(|node| host.allocate_addresses(*node, &mut used_ports).unwrap());
+        let expected = (10_000..=10_100).filter(|port| *port != 10_080);
+        let expected = Vec::from_iter(expected.map(|port| format!("10.0.0.1:{port}")));
+        for addresses in [added.collect(), host.assign_addresses(&nodes).unwrap()] {
+            let found = addresses.into_iter().filter_map(|addresses| addresses.public_address);
+            assert_eq!(Vec::from_iter(found), expected);
+        }
+        let host = HostSpec { first_monitoring_port: 10_100, ..host };
+        assert!(host.assign_addresses(&nodes).is_err());
     }
 }
