@@ -75,7 +75,7 @@ pub async fn start(
     settings: AggregatorSettings,
 ) -> Result<AggregatorHandle, AggregatorStartError> {
     settings.validate().map_err(AggregatorStartError::InvalidSettings)?;
-    let NodeContext { endpoint, genesis, .. } = &context;
+    let NodeContext { endpoint, .. } = &context;
     let node = endpoint.get_node_id();
     let NodeId::Replica { group: GroupId::Aggregator, index } = node else {
         return Err(AggregatorStartError::WrongNode(node));
@@ -84,7 +84,8 @@ pub async fn start(
     if keys.is_empty() {
         return Err(AggregatorStartError::MissingKey);
     }
-    let (genesis, registry) = (genesis.clone(), context.registry.clone());
+    let genesis = context.load_genesis().await.expect("a hub node keeps the genesis in memory");
+    let registry = context.registry.clone();
     let host = context.get_host().clone();
     let (halt_sender, halt) = watch::channel(None);
     let load = move |store: &mut _| {

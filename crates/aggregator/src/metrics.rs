@@ -11,13 +11,14 @@ use buttonwood_replication::Role;
 use buttonwood_runtime::BoxFuture;
 
 use crate::AggregatorHandle;
-use crate::state::{AggregatorState, ChainEntry, Proposal};
+use crate::machine::Machine;
+use crate::state::{AggregatorState, ChainEntry, ChainSnapshot, Proposal};
 
 /// A gap that has ended is reported for one to two of these, so that a scrape sees it.
 const GAP_WINDOW_MS: u64 = 60_000;
 
 /// The longest recent time between two certificates of each chain, in checkpoint time.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct CertificateGaps {
     window_index: u64,
     current_ms: BTreeMap<ChainId, u64>,
@@ -73,13 +74,15 @@ impl Monitored for AggregatorHandle {
                 });
             let help = "1 while the aggregator has a problem, with the reason";
             scrape.add_gauges("buttonwood_aggregator_problem", help, samples);
-            let machine = &self.0.replica.lock_state().await.machine;
-            let state = &machine.state;
-            let sequence = state.get_latest_checkpoint().map_or(0, |latest| latest.sequence);
+            let (sequence, snapshot, gaps) = {
+                let Machine { state, certificate_gaps, .. } =
+                    &self.0.replica.lock_state().await.machine;
+                (state.get_sequence(), state.create_chain_snapshot(), certificate_gaps.clone())
+            };
             let (name, help) = ("buttonwood_aggregator_checkpoint_sequence", "The last checkpoint");
             scrape.add_gauge(name, help, sequence as f64);
             let name = "buttonwood_aggregator_checkpoint_time_seconds";
-            scrape.add_gauge(name, "The last checkpoint's time", state.get_time_ms() as f64 / 1e3);
+            scrape.add_gauge(name, "The last checkpoint's time", snapshot.time_ms as f64 / 1e3);
             if let Some(lag_ms) = self.0.get_time_lag_ms() {
                 let help = "How far the replicas' clocks are ahead of checkpoint time";
                 scrape.add_gauge(
@@ -89,7 +92,7 @@ impl Monitored for AggregatorHandle {
                 );
             }
             if matches!(status.role, Role::Leader { .. }) {
-                collect_chain_metrics(state, &machine.certificate_gaps, scrape);
+                collect_chain_metrics(&snapshot, &gaps, scrape);
                 let refusals = self.0.lock_refusals();
                 let samples = refusals.iter().map(|(chain, error)| {
                     let reason = build_label("reason", error.get_reason());
@@ -117,13 +120,12 @@ impl Monitored for AggregatorHandle {
     }
 }
 
-fn collect_chain_metrics(state: &AggregatorState, gaps: &CertificateGaps, scrape: &mut Scrape) {
-    let (registry, time_ms) = (state.get_registry(), state.get_time_ms());
+fn collect_chain_metrics(snapshot: &ChainSnapshot, gaps: &CertificateGaps, scrape: &mut Scrape) {
+    let (registry, time_ms) = (&snapshot.registry, snapshot.time_ms);
     let mut add_gauges = |name, help, get_value: &dyn Fn(&ChainEntry) -> f64| {
-        let chains = (0..registry.get_chain_count()).map(ChainId);
-        let samples = chains.filter_map(|chain| {
-            Some((build_label("chain", chain), get_value(state.get_chain(chain).ok()?)))
-        });
+        let entries = snapshot.chains.iter();
+        let samples =
+            entries.map(|entry| (build_label("chain", entry.header.chain), get_value(entry)));
         scrape.add_gauges(&format!("buttonwood_aggregator_chain_{name}"), help, samples);
     };
     add_gauges("height", "The last certified epoch", &|entry| entry.header.height.0 as f64);

@@ -80,7 +80,6 @@ fn is_only_for_checkers(request: &AggregatorRequest) -> bool {
 fn count_reply_units(reply: &AggregatorReply) -> usize {
     match reply {
         AggregatorReply::GetRegistry(entries) => entries.len() / 4,
-        AggregatorReply::GetNetworkStatus(status) => status.chains.len() / 2,
         AggregatorReply::GetRecoveryStatus(status) => status.certified_heights.len() / 64,
         _ => 0,
     }
@@ -255,13 +254,21 @@ impl Aggregator {
             AggregatorRequest::GetNetworkStatus(_) => {
                 self.wait_for_checkpoint_or_problem().await?;
                 let problems = self.list_problems().await;
-                let read = |view: &StateView| {
-                    Ok(NetworkStatus {
-                        problems,
-                        ..view.build_network_status(&self.lock_refusals())
-                    })
+                let plan = |view: &StateView| {
+                    let (chain_count, read) =
+                        view.plan_network_status(self.lock_refusals().clone());
+                    Ok((chain_count / 2, read))
                 };
-                self.read_state(caller, read, AggregatorReply::GetNetworkStatus).await
+                let status = self.read_store(caller, plan).await?;
+                Ok(AggregatorReply::GetNetworkStatus(NetworkStatus { problems, ..status }))
+            }
+            AggregatorRequest::GetCheckpointStatus(_) => {
+                self.wait_for_checkpoint_or_problem().await?;
+                let problems = self.list_problems().await;
+                let read = |view: &StateView| {
+                    Ok(NetworkStatus { checkpoint: view.checkpoint, chains: Vec::new(), problems })
+                };
+                self.read_state(caller, read, AggregatorReply::GetCheckpointStatus).await
             }
         }
     }

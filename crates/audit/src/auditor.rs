@@ -43,9 +43,10 @@ impl ChainOrigin {
     pub(crate) fn verify(&self) -> Result<(Registry, EpochHeader), AuditError> {
         let registry = build_registry(&self.genesis, &self.registry_entries)?;
         let chain = self.chain_genesis.chain;
-        let record = registry.get_chain(chain).ok_or(AuditError::UnknownChain(chain))?;
+        let first_header =
+            registry.get_first_header(chain).ok_or(AuditError::UnknownChain(chain))?;
         let header = self.chain_genesis.build_state()?.get_header().clone();
-        if header != record.first_header {
+        if header != *first_header {
             return Err(AuditError::GenesisMismatch(chain));
         }
         Ok((registry, header))

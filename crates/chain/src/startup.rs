@@ -99,11 +99,10 @@ async fn check_genesis(
 ) -> Result<ChainId, ChainStartError> {
     let node = context.endpoint.get_node_id();
     let id = node.get_chain().ok_or(ChainStartError::UnknownChain(node))?;
-    let record =
-        context.registry.fetch_chain(id).await.ok_or(ChainStartError::UnknownChain(node))?;
+    context.registry.fetch_chain(id).await.ok_or(ChainStartError::UnknownChain(node))?;
     let state =
         genesis.build_state().map_err(|error| ChainStartError::Genesis(error.to_string()))?;
-    if *state.get_header() != record.first_header {
+    if Some(state.get_header()) != context.registry.get().get_first_header(id) {
         let message =
             format!("it does not yield the first header that the registry has for chain {id}");
         return Err(ChainStartError::Genesis(message));
@@ -114,7 +113,7 @@ async fn check_genesis(
 /// A chain that the aggregator has certified must never start again from its genesis.
 async fn serve_admin(chain: Arc<Chain>) {
     let replica = chain.replica.clone();
-    let is_run_by_member = chain.id.0 as usize >= chain.context.genesis.chains.len();
+    let is_run_by_member = chain.context.is_admitted_chain(chain.id);
     let check_initialization = move || {
         let chain = chain.clone();
         async move {

@@ -182,10 +182,18 @@ pub async fn run_command(
         OperatorCommand::CloseChain { chain } => Some(chain),
         _ => None,
     };
+    let (is_admission, token_issuer) = match arguments.command {
+        OperatorCommand::ListToken { token, .. } => (false, Some(token.issuer)),
+        ref command => (matches!(command, OperatorCommand::AdmitChain { .. }), None),
+    };
     let mut report = apply_change(admin, arguments.command).await?;
+    let admitted_chain = report["chain"].as_u64().filter(|_| is_admission);
     let lease_expiry = tokio::time::sleep(WITHDRAWAL_LEASE_DURATION);
     report["registry_version"] = admin.get_registry().get_version().0.into();
-    let publication = admin.publish().await;
+    let publication = match token_issuer.or(admitted_chain.map(|id| ChainId(id as u32))) {
+        Some(chain) => admin.publish_to_hub_and_chain(chain).await,
+        None => admin.publish().await,
+    };
     let mut unreached_chains =
         publication.unreached_nodes.keys().filter_map(|node| node.get_chain());
     if closed_chain.is_some_and(|closed| unreached_chains.any(|chain| chain != closed)) {
@@ -303,16 +311,17 @@ fn describe_registry(registry: &Registry) -> Value {
     let checkers = registry.get_checkers().iter().enumerate().map(|(id, record)| {
         json!({ "checker": id, "is_active": record.is_active, "key": record.key.to_string() })
     });
-    let chains = (0..).map_while(|id| registry.get_chain(ChainId(id))).map(|record| {
-        json!({
-            "chain": record.first_header.chain.0,
-            "is_active": record.is_active,
-            "is_closed": record.is_closed,
-            "exits_per_second": record.quota.exits_per_second,
-            "burst_seconds": record.quota.burst_seconds,
-            "key": record.key.to_string(),
-        })
-    });
+    let chains =
+        (0..).map_while(|id| Some((id, registry.get_chain(ChainId(id))?))).map(|(id, record)| {
+            json!({
+                "chain": id,
+                "is_active": record.is_active,
+                "is_closed": record.is_closed,
+                "exits_per_second": record.quota.exits_per_second,
+                "burst_seconds": record.quota.burst_seconds,
+                "key": record.key.to_string(),
+            })
+        });
     json!({
         "network": registry.get_network().to_string(),
         "registry_version": registry.get_version().0,

@@ -47,8 +47,8 @@ impl Backend for StoredReceipts {
         })
     }
 
-    fn get_genesis(&self) -> &Genesis {
-        &self.network.genesis
+    fn load_genesis(&self) -> BoxFuture<'_, Result<Arc<Genesis>, ApiError>> {
+        Box::pin(async { Ok(Arc::new(self.network.genesis.clone())) })
     }
 
     fn get_registry(&self) -> Arc<Registry> {

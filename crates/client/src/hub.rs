@@ -73,7 +73,7 @@ impl HubClient {
                 self.verify_inclusion(&server, &view.header, inclusion).await?;
             } else {
                 let registry = self.client.get_registry();
-                let first = registry.get_chain(self.chain).map(|record| &record.first_header);
+                let first = registry.get_first_header(self.chain);
                 check_match(first == Some(&view.header), "the first header")?;
             }
             Ok(view)

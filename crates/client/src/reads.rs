@@ -166,9 +166,9 @@ impl Client {
             let state = genesis.build_state().map_err(Failure::from_invalid_response)?;
             let ledger_hash = state.get_header().ledger_hash;
             let verified = self.verifier.verify(&server, |registry, _| {
-                let record = registry.get_chain(chain);
-                let record = record.filter(|record| record.first_header.ledger_hash == ledger_hash);
-                record.map(drop).ok_or("the genesis does not match the chain's first header")
+                let header = registry.get_first_header(chain);
+                let header = header.filter(|header| header.ledger_hash == ledger_hash);
+                header.map(drop).ok_or("the genesis does not match the chain's first header")
             });
             verified.await.map(|()| genesis)
         });

@@ -11,6 +11,7 @@ use buttonwood_protocol::{
     Genesis, NetworkId, NodeId, Registry, RegistryVersion, SecretKey, SignedNodeRecord,
 };
 use buttonwood_runtime::LockedFile;
+use buttonwood_transport::RecordScope;
 use parking_lot::Mutex;
 
 use crate::error::{IoContext, refuse_spec};
@@ -145,6 +146,10 @@ impl Deployment {
 
     pub fn list_records(&self) -> Vec<SignedNodeRecord> {
         self.records.lock().values().cloned().collect()
+    }
+
+    pub(crate) fn list_records_in(&self, scope: RecordScope) -> Vec<SignedNodeRecord> {
+        scope.select_records(&self.records.lock()).cloned().collect()
     }
 
     pub fn get_record(&self, node: NodeId) -> Result<SignedNodeRecord, DeploymentError> {

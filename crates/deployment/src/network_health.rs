@@ -99,13 +99,6 @@ impl Operator {
     /// Asks the node for its readiness, and a gateway for its survey too. Of that, only the chains
     /// that the operator hosts count, so that no member can block a rolling restart.
     async fn check_report(&self, node: NodeId) -> Result<(), String> {
-        // A removed checker has no job.
-        if let NodeId::Checker(id) = node
-            && let Ok(registry) = self.deployment.read_registry()
-            && registry.get_checker_key(CheckerId(id)).is_none()
-        {
-            return Ok(());
-        }
         let report = self.fetch_report(node).await?;
         report.readiness?;
         let NodeId::Gateway(_) = node else { return Ok(()) };
@@ -119,7 +112,17 @@ impl Operator {
     }
 
     pub async fn check_health(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
-        self.check_nodes(nodes, async |node| self.check_report(node).await).await
+        let registry = self.deployment.read_registry();
+        // A removed checker has no job.
+        let check_report = async |node| match (node, &registry) {
+            (NodeId::Checker(id), Ok(registry))
+                if registry.get_checker_key(CheckerId(id)).is_none() =>
+            {
+                Ok(())
+            }
+            _ => self.check_report(node).await,
+        };
+        self.check_nodes(nodes, check_report).await
     }
 
     /// Unlike [`Self::check_health`], it asks only whether each node runs and has caught up.

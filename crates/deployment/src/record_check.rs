@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use buttonwood_node::{MembershipDigest, PullError, pull_from_reachable_nodes};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, NodeRecord, list_replicas};
+use buttonwood_transport::RecordScope;
 
 use crate::error::refuse_change;
 use crate::{DeploymentError, Operator, RegistryAdmin, raise_open_file_limit};
@@ -28,6 +29,14 @@ fn compute_incarnation_floor(record: &NodeRecord, key_index: usize, now: SystemT
     record.compute_next_incarnation(key_index).max(key_floor + interval_count) + INCARNATION_MARGIN
 }
 
+/// The records that running nodes hold and the deployment lacks.
+struct UnknownRecords {
+    /// The latest one of each node.
+    records: BTreeMap<NodeId, NodeRecord>,
+    /// The nodes that have answered.
+    sources: Vec<NodeId>,
+}
+
 /// The error is retriable.
 pub(crate) fn report_rate_limit(error: PullError) -> DeploymentError {
     let condition = "the registry and the node records of a running node".to_owned();
@@ -48,27 +57,24 @@ impl Operator {
         nodes: &[NodeId],
     ) -> Result<BTreeMap<NodeId, u64>, DeploymentError> {
         let sources = self.list_record_sources(nodes);
-        let records = match self.pull_unknown_records(sources, |node| nodes.contains(&node)).await?
-        {
-            Some(records) => {
-                for record in records.values() {
-                    self.endpoint
-                        .get_directory()
-                        .set_address_override(record.node, &record.address);
-                }
-                let replies =
-                    self.pull_unknown_records(records.keys().copied().collect(), |_| false);
-                if let (Some(_), Some(record)) = (replies.await?, records.values().next()) {
-                    return Err(self.refuse_unknown_record(record));
-                }
-                Vec::from_iter(records.into_values())
-            }
-            None => {
-                let records =
-                    self.deployment.list_records().into_iter().map(|signed| signed.record);
-                records.filter(|record| nodes.contains(&record.node)).collect()
-            }
+        let UnknownRecords { records, sources } =
+            self.pull_unknown_records(sources, |node| nodes.contains(&node)).await?;
+        for record in records.values() {
+            self.endpoint.get_directory().set_address_override(record.node, &record.address);
+        }
+        let replies = self.pull_unknown_records(records.keys().copied().collect(), |_| false);
+        if let Some(node) = replies.await?.sources.first() {
+            return Err(self.refuse_unknown_record(&records[node]));
+        }
+        // The replicas of another chain cannot tell whether a record is current.
+        let is_unconfirmed = |node: NodeId| {
+            nodes.contains(&node)
+                && !records.contains_key(&node)
+                && !sources.iter().any(|source| RecordScope::from_node(*source).contains(node))
         };
+        let own_records = self.deployment.list_records().into_iter().map(|signed| signed.record);
+        let unconfirmed = own_records.filter(|record| is_unconfirmed(record.node));
+        let records = Vec::from_iter(unconfirmed.chain(records.values().cloned()));
         let key_index = self.deployment.read_registry()?.get_operator_key_index();
         let now = SystemTime::now();
         let compute_floor = |record| compute_incarnation_floor(record, key_index, now);
@@ -92,23 +98,22 @@ impl Operator {
         sources: Vec<NodeId>,
         is_checked: impl Fn(NodeId) -> bool,
     ) -> Result<(), DeploymentError> {
-        let records = self.pull_unknown_records(sources, is_checked).await?.unwrap_or_default();
+        let records = self.pull_unknown_records(sources, is_checked).await?.records;
         records.values().next().map_or(Ok(()), |record| Err(self.refuse_unknown_record(record)))
     }
 
-    /// Returns the latest of those records for each node, or `None` if none of `sources` answers.
     async fn pull_unknown_records(
         &self,
         sources: Vec<NodeId>,
         is_checked: impl Fn(NodeId) -> bool,
-    ) -> Result<Option<BTreeMap<NodeId, NodeRecord>>, DeploymentError> {
+    ) -> Result<UnknownRecords, DeploymentError> {
         raise_open_file_limit();
         let (endpoint, registry) = (self.get_endpoint(), self.deployment.read_registry()?);
         let digest = MembershipDigest::compute(&registry, endpoint.get_directory());
         let updates = pull_from_reachable_nodes(endpoint, sources, &digest).await;
         let updates = updates.map_err(report_rate_limit)?;
         let mut records = Vec::new();
-        for signed in updates.iter().flat_map(|update| &update.node_records) {
+        for signed in updates.values().flat_map(|update| &update.node_records) {
             let own = self.deployment.get_record(signed.record.node).ok().map(|own| own.record);
             if is_checked(signed.record.node)
                 && own
@@ -119,7 +124,8 @@ impl Operator {
             }
         }
         records.sort_by_key(|(_, record)| record.incarnation);
-        Ok((!updates.is_empty()).then(|| records.into_iter().collect()))
+        let (records, sources) = (records.into_iter().collect(), updates.into_keys().collect());
+        Ok(UnknownRecords { records, sources })
     }
 
     fn refuse_unknown_record(&self, record: &NodeRecord) -> DeploymentError {

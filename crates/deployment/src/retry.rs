@@ -7,7 +7,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::DeploymentError;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Between these bounds, the interval is a quarter of the time spent so far. Most attempts cost a
+/// handshake, so polling many slow nodes at a fixed rate would keep them slow.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Repeats `attempt` until it succeeds. A timeout names the `condition` and the last error.
 pub(crate) async fn retry_until<T, F: Future<Output = Result<T, String>>>(
@@ -15,13 +18,14 @@ pub(crate) async fn retry_until<T, F: Future<Output = Result<T, String>>>(
     condition: impl fmt::Display,
     attempt: impl Fn() -> F,
 ) -> Result<T, DeploymentError> {
-    let mut last_error = "no reply".to_owned();
+    let (started_at, mut last_error) = (Instant::now(), "no reply".to_owned());
     while let Ok(result) = timeout_at(deadline, attempt()).await {
         match result {
             Ok(value) => return Ok(value),
             Err(error) => last_error = error,
         }
-        if timeout_at(deadline, sleep(RETRY_INTERVAL)).await.is_err() {
+        let interval = (started_at.elapsed() / 4).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        if timeout_at(deadline, sleep(interval)).await.is_err() {
             break;
         }
     }

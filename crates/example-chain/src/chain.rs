@@ -64,13 +64,14 @@ impl Chain {
         let record =
             registry.get_chain(id).with_context(|| format!("chain {id} is not admitted"))?;
         ensure!(!record.has_replicas, "chain {id} is run by replicas");
-        let state = ChainState::open(record.first_header.clone(), Vec::new());
+        let first_header = registry.get_first_header(id).context("no first header")?.clone();
+        let state = ChainState::open(first_header.clone(), Vec::new());
         Ok(Self {
             hub: HubClient::new(client.clone(), id, key),
             state: state.context("the first header is not empty")?,
             client,
             journal,
-            first_header: record.first_header.clone(),
+            first_header,
             cursors: BTreeMap::new(),
             proofs: BTreeMap::new(),
         })

@@ -43,7 +43,7 @@ pub trait Backend: Send + Sync + 'static {
         Ok(())
     }
 
-    fn get_genesis(&self) -> &Genesis;
+    fn load_genesis(&self) -> BoxFuture<'_, Result<Arc<Genesis>, ApiError>>;
 
     fn get_registry(&self) -> Arc<Registry>;
 
@@ -51,6 +51,11 @@ pub trait Backend: Send + Sync + 'static {
     fn fetch_registry(&self) -> BoxFuture<'_, Option<Arc<Registry>>>;
 
     fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>>;
+
+    /// As [`Self::fetch_network_status`], but it may leave out the chains.
+    fn fetch_checkpoint_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
+        self.fetch_network_status()
+    }
 
     fn list_nodes(&self) -> Vec<NodeId>;
 

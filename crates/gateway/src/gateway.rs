@@ -45,6 +45,7 @@ pub(crate) struct Gateway {
     pub polls: Mutex<Polls>,
     pub searches: Searches,
     pub status_fetches: SharedFetch<Result<Arc<NetworkStatus>, ApiError>>,
+    pub checkpoint_fetches: SharedFetch<Result<NetworkStatus, ApiError>>,
     pub replica_reports: ReplicaReportCache,
     /// `None` until the first has ended, and on a replica's port.
     pub survey: tokio::sync::watch::Sender<Option<DeliverySurvey>>,
@@ -72,6 +73,7 @@ impl Gateway {
             polls: Mutex::default(),
             searches: Searches::default(),
             status_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
+            checkpoint_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
             replica_reports: ReplicaReportCache::default(),
             survey: Default::default(),
             hub: Hub::default(),

@@ -79,8 +79,9 @@ impl Gateway {
         _: proto::GetNetworkInfoRequest,
     ) -> CallResult<proto::GetNetworkInfoResponse> {
         let backend = &self.backend;
+        let fetch_status = async { backend.fetch_checkpoint_status().await };
         let (status, _) = tokio::join!(
-            timeout(INFO_FETCH_TIMEOUT, self.fetch_network_status()),
+            timeout(INFO_FETCH_TIMEOUT, self.checkpoint_fetches.run_fetch(fetch_status)),
             timeout(INFO_FETCH_TIMEOUT, backend.fetch_registry()),
         );
         let registry = backend.get_registry();
@@ -95,7 +96,7 @@ impl Gateway {
         let nodes = backend.list_nodes().into_iter();
         let nodes = nodes.filter_map(|node| Some((node, backend.get_public_address(node)?)));
         Ok(proto::GetNetworkInfoResponse::new(
-            backend.get_genesis(),
+            &*backend.load_genesis().await?,
             &registry,
             checkpoint.as_ref(),
             nodes.collect(),

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::{AggregatorError, GetNetworkStatus, NetworkStatus};
+use buttonwood_messages::aggregator::{
+    AggregatorError, AggregatorReply, AggregatorRequest, GetCheckpointStatus, GetNetworkStatus,
+    NetworkStatus,
+};
 use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientId, ClientRequest};
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
 use buttonwood_transport::{GroupClient, RpcClient};
@@ -84,6 +87,21 @@ impl NodeBackend {
         };
         Err(ApiError::new(ErrorCode::Unavailable, message))
     }
+
+    async fn fetch_status(
+        &self,
+        call: impl Call<AggregatorRequest, AggregatorReply, Output = NetworkStatus>,
+    ) -> Result<NetworkStatus, ApiError> {
+        let aggregator = &self.context.aggregator;
+        let message = match aggregator.call(call).await {
+            Ok(status) => return Ok(status),
+            Err(AggregatorCallError::Refused(AggregatorError::NotLeader { .. })) => {
+                format!("the aggregator has no leader: {}", aggregator.describe_failures())
+            }
+            Err(error) => error.to_string(),
+        };
+        Err(ApiError::new(ErrorCode::Unavailable, message))
+    }
 }
 
 impl Backend for NodeBackend {
@@ -133,8 +151,9 @@ impl Backend for NodeBackend {
         result.map_err(|refusal| ApiError::new(ErrorCode::Unavailable, refusal))
     }
 
-    fn get_genesis(&self) -> &Genesis {
-        &self.context.genesis
+    fn load_genesis(&self) -> BoxFuture<'_, Result<Arc<Genesis>, ApiError>> {
+        let refuse = |cause| ApiError::new(ErrorCode::Unavailable, cause);
+        Box::pin(async move { self.context.load_genesis().await.map_err(refuse) })
     }
 
     fn get_registry(&self) -> Arc<Registry> {
@@ -146,17 +165,11 @@ impl Backend for NodeBackend {
     }
 
     fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
-        Box::pin(async {
-            let aggregator = &self.context.aggregator;
-            let message = match aggregator.call(GetNetworkStatus).await {
-                Ok(status) => return Ok(status),
-                Err(AggregatorCallError::Refused(AggregatorError::NotLeader { .. })) => {
-                    format!("the aggregator has no leader: {}", aggregator.describe_failures())
-                }
-                Err(error) => error.to_string(),
-            };
-            Err(ApiError::new(ErrorCode::Unavailable, message))
-        })
+        Box::pin(self.fetch_status(GetNetworkStatus))
+    }
+
+    fn fetch_checkpoint_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
+        Box::pin(self.fetch_status(GetCheckpointStatus))
     }
 
     fn list_nodes(&self) -> Vec<NodeId> {

@@ -79,8 +79,8 @@ impl Gateway {
         if let Some(known) = known.filter(|known| known.record == certificate.record.record) {
             certificate.record = known;
         }
-        let (genesis, registry) = (self.backend.get_genesis(), self.backend.get_registry());
-        let network = proto::GetNetworkInfoResponse::new(genesis, &registry, None, Vec::new());
+        let (genesis, registry) = (self.backend.load_genesis().await?, self.backend.get_registry());
+        let network = proto::GetNetworkInfoResponse::new(&genesis, &registry, None, Vec::new());
         Ok(proto::GetTlsCertificateResponse {
             encoded_certificate: encode_field(&certificate),
             network: network.into(),

@@ -34,6 +34,7 @@ define_calls! {
     ConfirmCheckpoints -> (),
     PollCheckpoints -> Vec<(u64, Hash)>,
     GetLosses -> LossList,
+    GetCheckpointStatus -> NetworkStatus,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.
@@ -44,6 +45,10 @@ pub struct TimedReply<T> {
     /// time only while a step is undecided.
     pub max_time_ms: u64,
 }
+
+/// [`GetNetworkStatus`] without the chains.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetCheckpointStatus;
 
 /// [`GetChain`] for a sequencer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -3,6 +3,7 @@
 mod aggregator_client;
 mod aggregator_forwarding;
 mod announcement;
+mod genesis_source;
 mod keyring;
 mod membership;
 mod membership_sync;
@@ -14,9 +15,10 @@ use std::sync::Arc;
 pub use aggregator_client::{AggregatorCallError, AggregatorClient};
 pub use aggregator_forwarding::serve_forwarded_calls;
 pub use announcement::{FIRST_INCARNATION, start_announcements};
-use buttonwood_protocol::{Genesis, Registry, RegistryError};
+use buttonwood_protocol::{ChainId, Genesis, Registry, RegistryError, RegistryVersion};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
+pub use genesis_source::GenesisSource;
 pub use keyring::Keyring;
 pub use membership::{MembershipDigest, MembershipUpdate};
 pub use membership_sync::{
@@ -30,7 +32,7 @@ pub use registry_cache::RegistryCache;
 pub struct NodeContext {
     /// Already listening.
     pub endpoint: Endpoint,
-    pub genesis: Arc<Genesis>,
+    genesis: GenesisSource,
     pub aggregator: AggregatorClient,
     pub registry: RegistryCache,
 }
@@ -38,14 +40,27 @@ pub struct NodeContext {
 impl NodeContext {
     pub fn new(endpoint: Endpoint, genesis: Genesis) -> Result<Self, RegistryError> {
         let registry = Registry::from_genesis(&genesis)?;
-        Ok(Self::from_registry(endpoint, genesis, registry))
+        Ok(Self::from_registry(endpoint, GenesisSource::InMemory(Arc::new(genesis)), registry))
     }
 
     /// `registry` is any version of the network of `genesis`.
-    pub fn from_registry(endpoint: Endpoint, genesis: Genesis, registry: Registry) -> Self {
+    pub fn from_registry(endpoint: Endpoint, genesis: GenesisSource, registry: Registry) -> Self {
         let aggregator = AggregatorClient::new(&endpoint);
         let registry = RegistryCache::new(registry, endpoint.clone(), aggregator.clone());
-        Self { endpoint, genesis: Arc::new(genesis), aggregator, registry }
+        Self { endpoint, genesis, aggregator, registry }
+    }
+
+    /// Only a chain replica can fail, because it reads a file.
+    pub async fn load_genesis(&self) -> Result<Arc<Genesis>, String> {
+        match self.genesis.clone() {
+            GenesisSource::InMemory(genesis) => Ok(genesis),
+            source => self.get_host().run_blocking(move || source.read_genesis()).await,
+        }
+    }
+
+    /// Returns whether `chain` is not of the genesis.
+    pub fn is_admitted_chain(&self, chain: ChainId) -> bool {
+        chain.0 >= self.registry.get().get_chain_count_at(RegistryVersion(0))
     }
 
     pub fn get_host(&self) -> &Host {

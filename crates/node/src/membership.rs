@@ -1,10 +1,12 @@
 //! A network's membership is its registry entries and node records. This compares two copies of it.
+//!
+//! A chain replica holds only the records in its [`RecordScope`], so a comparison with it covers only those.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     GroupId, NodeId, Registry, RegistryEntry, RegistryVersion, Signature, SignedNodeRecord,
 };
-use buttonwood_transport::Directory;
+use buttonwood_transport::{Directory, RecordScope};
 
 /// A changed record is sent with the others of its bucket: about 7 KB at 1,000 chains.
 const BUCKET_COUNT: usize = 64;
@@ -45,10 +47,18 @@ fn compute_registry_checksum(registry: &Registry, version: RegistryVersion) -> u
 
 impl MembershipDigest {
     pub fn compute(registry: &Registry, directory: &Directory) -> Self {
+        Self::compute_for_node(NodeId::Operator, registry, directory)
+    }
+
+    /// Returns the digest that `node` reports once it has its part of `registry` and `directory`.
+    pub fn compute_for_node(node: NodeId, registry: &Registry, directory: &Directory) -> Self {
         let mut buckets = [0; BUCKET_COUNT];
-        directory.visit_records(|SignedNodeRecord { record, signature }| {
-            buckets[get_bucket(record.node)] ^= get_prefix(signature);
-        });
+        directory.visit_records_in(
+            RecordScope::from_node(node),
+            |SignedNodeRecord { record, signature }| {
+                buckets[get_bucket(record.node)] ^= get_prefix(signature);
+            },
+        );
         let registry_version = registry.get_version();
         let registry_checksum = compute_registry_checksum(registry, registry_version);
         Self { registry_version, registry_checksum, buckets }
@@ -63,10 +73,17 @@ impl MembershipDigest {
         self.buckets == other.buckets
     }
 
-    /// Returns at least those parts of `registry` and `directory` that the digested copy lacks.
-    pub fn build_update(&self, registry: &Registry, directory: &Directory) -> MembershipUpdate {
-        let (own, mut node_records) = (Self::compute(registry, directory), Vec::new());
-        directory.visit_records(|signed| {
+    /// Returns at least those parts of `registry` and `directory` that `node`, which has reported this
+    /// digest, lacks.
+    pub fn build_update(
+        &self,
+        node: NodeId,
+        registry: &Registry,
+        directory: &Directory,
+    ) -> MembershipUpdate {
+        let (own, mut node_records) =
+            (Self::compute_for_node(node, registry, directory), Vec::new());
+        directory.visit_records_in(RecordScope::from_node(node), |signed| {
             let bucket = get_bucket(signed.record.node);
             if own.buckets[bucket] != self.buckets[bucket] {
                 node_records.push(signed.clone());

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, REPLICA_COUNT, RegistryEntry,
+    GroupId, KeyHolder, NodeId, NodeRecord, PublicKey, REPLICA_COUNT, Registry, RegistryEntry,
     RegistryVersion, SignedNodeRecord, list_replicas,
 };
-use buttonwood_runtime::{Backoff, RateLimiter};
+use buttonwood_runtime::{Backoff, KeyedRateLimiter};
 use buttonwood_transport::{Endpoint, Refusal, RpcClient, Service, TransportError, serve_rpc};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -35,9 +35,11 @@ const RANDOM_SOURCE_COUNT: usize = 4;
 /// The pulls that a node answers for one other.
 const PULLS_PER_SECOND: u64 = 1;
 const PULL_BURST: u64 = 8;
+const MAX_LIMITED_NODES: usize = 4_096;
 /// Of one [`pull_membership`].
 const MAX_PULL_ATTEMPTS: u32 = 4;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const SIGNATURE_CHECK_TIME: Duration = Duration::from_micros(40);
 /// Holds the records of the most chains that a registry can have.
 const MAX_UPDATE_BYTES: usize = 64 << 20;
 
@@ -153,13 +155,14 @@ pub async fn pull_registry_entries(
 }
 
 /// Returns the replies of those of `nodes` that are reachable. Fails if one of them is rate-limited.
+/// A reply says nothing about the records outside its node's [`RecordScope`](buttonwood_transport::RecordScope).
 pub async fn pull_from_reachable_nodes(
     endpoint: &Endpoint,
     nodes: impl IntoIterator<Item = NodeId>,
     digest: &MembershipDigest,
-) -> Result<Vec<MembershipUpdate>, PullError> {
-    let results = join_all(nodes.into_iter().map(|node| pull_membership(endpoint, node, digest)));
-    let results = results.await.into_iter();
+) -> Result<BTreeMap<NodeId, MembershipUpdate>, PullError> {
+    let pull = async |node| Ok((node, pull_membership(endpoint, node, digest).await?));
+    let results = join_all(nodes.into_iter().map(pull)).await.into_iter();
     results.filter(|result| !matches!(result, Err(PullError::Unreachable(_)))).collect()
 }
 
@@ -170,10 +173,11 @@ pub struct MembershipSync {
     save: Saver,
     /// What the node would know after a restart. Locked during a save.
     saved: tokio::sync::Mutex<MembershipDigest>,
+    update_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether a recovery has replaced registry entries that this process has used.
     needs_restart: AtomicBool,
     /// Those of the last push with [`PushScope::NextSignatures`].
-    next_records: Mutex<Vec<SignedNodeRecord>>,
+    next_records: tokio::sync::Mutex<Vec<SignedNodeRecord>>,
 }
 
 /// Serves and pulls on the current runtime. `save` runs on a blocking thread after each change, and
@@ -188,8 +192,9 @@ pub fn start_membership_sync(
         context: context.clone(),
         save: Arc::new(save),
         saved,
+        update_lock: Arc::default(),
         needs_restart: AtomicBool::new(false),
-        next_records: Mutex::default(),
+        next_records: Default::default(),
     });
     serve_pulls(context.clone());
     let server = sync.clone();
@@ -197,8 +202,8 @@ pub fn start_membership_sync(
         let (sync, keyring) = (server.clone(), keyring.clone());
         async move {
             match scope {
-                PushScope::NextSignatures => *sync.next_records.lock() = update.node_records,
-                _ => sync.apply_update(update, Source::Operator(scope)),
+                PushScope::NextSignatures => *sync.next_records.lock().await = update.node_records,
+                _ => sync.apply_update(update, Source::Operator(scope)).await,
             }
             sync.save_changes().await;
             NodeReport {
@@ -217,15 +222,15 @@ fn compute_digest(context: &NodeContext) -> MembershipDigest {
 }
 
 fn serve_pulls(context: NodeContext) {
-    // The keys come from operator-signed records, which bounds them.
-    let limiters = Mutex::new(BTreeMap::new());
+    let limiter =
+        Mutex::new(KeyedRateLimiter::new(PULLS_PER_SECOND, PULL_BURST, MAX_LIMITED_NODES));
     let endpoint = context.endpoint.clone();
     let handle_pull = move |peer: Arc<NodeRecord>, digest: MembershipDigest| {
-        let (now, mut limiters) = (Instant::now(), limiters.lock());
-        let build_limiter = || RateLimiter::new(PULLS_PER_SECOND, PULL_BURST, now);
-        let is_admitted = limiters.entry(peer.node).or_insert_with(build_limiter).try_take(1, now);
+        let is_admitted = limiter.lock().try_take(peer.node, 1, Instant::now());
         let (registry, directory) = (context.registry.get(), context.endpoint.get_directory());
-        std::future::ready(is_admitted.then(|| digest.build_update(&registry, directory)))
+        std::future::ready(
+            is_admitted.then(|| digest.build_update(peer.node, &registry, directory)),
+        )
     };
     tokio::spawn(serve_rpc::<PullService>(&endpoint, handle_pull));
 }
@@ -243,10 +248,32 @@ impl MembershipSync {
         self.context.endpoint.check_own_incarnation()
     }
 
-    fn apply_update(&self, update: MembershipUpdate, source: Source) {
-        let NodeContext { registry, endpoint, genesis, .. } = &self.context;
+    fn find_successor(&self, known: &Registry, entries: &[RegistryEntry]) -> Option<Registry> {
+        known.find_fork(entries)?;
+        let genesis = self.context.genesis.read_genesis();
+        // The node then refuses the entries as a fork, which it reports to the operator.
+        let genesis =
+            genesis.inspect_err(|error| tracing::error!(error, "cannot read the genesis"));
+        known.find_successor(&*genesis.ok()?, entries)
+    }
+
+    /// Verifies many signatures on a blocking thread. Updates are applied one at a time, so none is
+    /// verified under an operator key that an earlier one has retired.
+    async fn apply_update(self: &Arc<Self>, update: MembershipUpdate, source: Source) {
+        let guard = self.update_lock.clone().lock_owned().await;
+        let count = update.node_records.len() + update.registry_entries.len();
+        let (sync, cost) = (self.clone(), SIGNATURE_CHECK_TIME * count as u32);
+        let apply = move || {
+            sync.verify_and_store(update, source);
+            drop(guard);
+        };
+        self.context.get_host().run_computation(cost, apply).await;
+    }
+
+    fn verify_and_store(&self, update: MembershipUpdate, source: Source) {
+        let NodeContext { registry, endpoint, .. } = &self.context;
         let known = registry.get();
-        if let Some(successor) = known.find_successor(genesis, &update.registry_entries) {
+        if let Some(successor) = self.find_successor(&known, &update.registry_entries) {
             let mut dropped = known.get_entries_after(RegistryVersion(0)).to_vec();
             dropped.retain(|entry| !update.registry_entries.contains(entry));
             tracing::warn!(
@@ -286,7 +313,8 @@ impl MembershipSync {
             }
             Source::Operator(_) | Source::Node => has_current_key(signed),
         };
-        for signed in update.node_records {
+        let scope = directory.get_scope();
+        for signed in update.node_records.into_iter().filter(|it| scope.contains(it.record.node)) {
             let NodeRecord { node, incarnation, .. } = signed.record;
             let known = directory.get_record(node);
             if known.as_ref().is_some_and(|known| *known != signed && known.record == signed.record)
@@ -304,16 +332,19 @@ impl MembershipSync {
     }
 
     /// Applies `next_records` once the registry names the key that has signed them.
-    fn apply_next_records(&self) {
-        let (mut records, registry) = (self.next_records.lock(), self.context.registry.get());
-        if records.first().is_some_and(|signed| signed.is_signed_by_current_key(&registry)) {
+    async fn apply_next_records(self: &Arc<Self>) {
+        let registry = self.context.registry.get();
+        let is_current = |signed: &SignedNodeRecord| signed.is_signed_by_current_key(&registry);
+        // Held until they are stored, so that no concurrent caller reports the earlier signatures.
+        let mut records = self.next_records.lock().await;
+        if records.first().is_some_and(is_current) {
             let node_records = std::mem::take(&mut *records);
             let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
-            self.apply_update(update, Source::Node);
+            self.apply_update(update, Source::Node).await;
         }
     }
 
-    async fn run_pulls(&self) {
+    async fn run_pulls(self: &Arc<Self>) {
         let (endpoint, host) = (&self.context.endpoint, self.context.get_host());
         let replicas = list_replicas(GroupId::Aggregator);
         let replicas =
@@ -323,7 +354,7 @@ impl MembershipSync {
         let mut failure_count = 0u32;
         for replica in replicas.iter().cycle().skip(first_index) {
             if let Some(update) = self.pull_update(*replica).await {
-                self.apply_update(update, Source::Node);
+                self.apply_update(update, Source::Node).await;
                 failure_count = 0;
                 backoff.reset_delay();
                 let jitter_ms = host.get_random_u64() % MIN_PULL_INTERVAL.as_millis() as u64;
@@ -345,7 +376,7 @@ impl MembershipSync {
     }
 
     /// Takes only the aggregator's records from other nodes, and the registry that verifies them.
-    async fn find_aggregator(&self) {
+    async fn find_aggregator(self: &Arc<Self>) {
         let (endpoint, host) = (&self.context.endpoint, self.context.get_host());
         let own_node = endpoint.get_node_id();
         let mut others = endpoint.get_directory().list_nodes();
@@ -366,12 +397,12 @@ impl MembershipSync {
                 .node_records
                 .retain(|signed| signed.record.node.get_group() == Some(GroupId::Aggregator));
             update.node_records.truncate(REPLICA_COUNT.into());
-            self.apply_update(update, Source::Node);
+            self.apply_update(update, Source::Node).await;
         }
     }
 
     /// Also saves what handshakes and registry fetches have taught the node.
-    async fn run_saves(&self) {
+    async fn run_saves(self: &Arc<Self>) {
         let mut records = self.context.endpoint.get_directory().watch_changes();
         let mut registry = self.context.registry.watch();
         loop {
@@ -390,8 +421,8 @@ impl MembershipSync {
     }
 
     /// A node carries on after a failure, because it can pull the membership again.
-    async fn save_changes(&self) -> bool {
-        self.apply_next_records();
+    async fn save_changes(self: &Arc<Self>) -> bool {
+        self.apply_next_records().await;
         let mut saved = self.saved.lock().await;
         let digest = compute_digest(&self.context);
         if *saved == digest {
@@ -419,9 +450,8 @@ impl MembershipSync {
 
     /// Returns whether every file of node records has `signed` or a later record of its node.
     fn is_in_first_file(&self, SignedNodeRecord { record, .. }: &SignedNodeRecord) -> bool {
-        let genesis_chain_count = self.context.genesis.chains.len();
         record.incarnation == FIRST_INCARNATION
-            && record.node.get_chain().is_some_and(|chain| (chain.0 as usize) < genesis_chain_count)
+            && record.node.get_chain().is_some_and(|chain| !self.context.is_admitted_chain(chain))
     }
 }
 
@@ -492,7 +522,8 @@ mod tests {
         let reissued = forged.record.clone().sign(network_id, &current_key);
         for (pulled, expected) in [(forged, genuine), (reissued.clone(), reissued)] {
             let (registry_entries, node_records) = (vec![rotation.clone()], vec![pulled]);
-            sync.apply_update(MembershipUpdate { registry_entries, node_records }, Source::Node);
+            sync.apply_update(MembershipUpdate { registry_entries, node_records }, Source::Node)
+                .await;
             assert_eq!(endpoint.get_directory().get_record(replica), Some(expected));
         }
     }

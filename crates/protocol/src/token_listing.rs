@@ -1,6 +1,6 @@
 //! Listed tokens, with the symbol and decimals that the operator fixes for each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -34,8 +34,12 @@ impl TokenListing {
 #[derive(Clone, Debug, Default)]
 pub struct TokenList {
     tokens: BTreeSet<TokenId>,
-    listings: BTreeMap<TokenId, TokenListing>,
-    tokens_by_symbol: BTreeMap<String, TokenId>,
+    /// In the order of listing. Every process of a network holds them, and maps would take thrice the memory.
+    listings: Vec<TokenListing>,
+    /// Indexes of `listings`, by ascending token.
+    token_order: Vec<u32>,
+    /// Indexes of `listings`, by ascending symbol.
+    symbol_order: Vec<u32>,
 }
 
 impl TokenList {
@@ -43,16 +47,25 @@ impl TokenList {
         &self.tokens
     }
 
+    fn search_token(&self, token: TokenId) -> Result<usize, usize> {
+        self.token_order.binary_search_by_key(&token, |index| self.listings[*index as usize].token)
+    }
+
+    fn search_symbol(&self, symbol: &str) -> Result<usize, usize> {
+        self.symbol_order
+            .binary_search_by_key(&symbol, |index| &self.listings[*index as usize].symbol)
+    }
+
     pub fn get_listing(&self, token: TokenId) -> Option<&TokenListing> {
-        self.listings.get(&token)
+        Some(&self.listings[self.token_order[self.search_token(token).ok()?] as usize])
     }
 
     pub fn find_listing(&self, symbol: &str) -> Option<&TokenListing> {
-        self.get_listing(*self.tokens_by_symbol.get(symbol)?)
+        Some(&self.listings[self.symbol_order[self.search_symbol(symbol).ok()?] as usize])
     }
 
     pub fn iterate_listings(&self) -> impl Iterator<Item = &TokenListing> {
-        self.listings.values()
+        self.token_order.iter().map(|index| &self.listings[*index as usize])
     }
 
     /// An error changes nothing.
@@ -64,15 +77,22 @@ impl TokenList {
         if listing.decimals > MAX_TOKEN_DECIMALS {
             return Err(RegistryError::InvalidDecimals(listing.decimals));
         }
-        if self.tokens.contains(&listing.token) {
+        let Err(token_rank) = self.search_token(listing.token) else {
             return Err(RegistryError::RepeatedToken(listing.token));
-        }
-        if let Some(&token) = self.tokens_by_symbol.get(&listing.symbol) {
-            return Err(RegistryError::RepeatedSymbol { symbol: listing.symbol.clone(), token });
-        }
+        };
+        let symbol_rank = match self.search_symbol(&listing.symbol) {
+            Ok(rank) => {
+                let TokenListing { symbol, token, .. } =
+                    self.listings[self.symbol_order[rank] as usize].clone();
+                return Err(RegistryError::RepeatedSymbol { symbol, token });
+            }
+            Err(rank) => rank,
+        };
+        let index = self.listings.len() as u32;
         self.tokens.insert(listing.token);
-        self.tokens_by_symbol.insert(listing.symbol.clone(), listing.token);
-        self.listings.insert(listing.token, listing.clone());
+        self.token_order.insert(token_rank, index);
+        self.symbol_order.insert(symbol_rank, index);
+        self.listings.push(listing.clone());
         Ok(())
     }
 }

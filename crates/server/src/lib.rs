@@ -9,6 +9,7 @@ pub mod backup;
 pub mod config;
 pub mod error;
 pub mod files;
+mod genesis_file;
 pub mod layout;
 pub mod loaded_node;
 mod log_queue;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use buttonwood_gateway::{ApiStartError, GatewaySettings};
 use buttonwood_node::{
-    Keyring, MembershipSync, NodeContext, start_announcements, start_membership_sync,
+    GenesisSource, Keyring, MembershipSync, NodeContext, start_announcements, start_membership_sync,
 };
 use buttonwood_protocol::{
     ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, Registry, RegistryVersion, SecretKey,
@@ -15,16 +15,17 @@ use buttonwood_protocol::{
 };
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError};
-use buttonwood_transport::{Directory, Endpoint};
+use buttonwood_transport::{Directory, Endpoint, RecordScope};
 
 use crate::ConfigErrorCode::{
     ForeignData, InvalidValue, KeyMismatch, Malformed, ResourceUnavailable,
 };
-use crate::files::{CHAIN_GENESIS, GENESIS, NODE_RECORDS, is_file_present};
+use crate::files::{CHAIN_GENESIS, is_file_present};
+use crate::genesis_file::GenesisFile;
 use crate::layout::{FORMER_ADDRESSES_FILE, get_added_key_file};
 use crate::membership_files::{
     DROPPED_ENTRIES_FILE, LEARNED_FILE, adopt_current_signatures, get_network_file_path,
-    get_registry_path, read_learned, read_registry, write_learned,
+    get_registry_path, read_learned, read_records_in, read_registry_in, write_learned,
 };
 use crate::object_store::{S3Store, read_credential_file};
 use crate::predecessors::{FormerAddresses, read_former_addresses, start_fencing};
@@ -38,6 +39,8 @@ pub struct LoadedNode {
     pub credential: SecretKey,
     pub signing_keys: Vec<SecretKey>,
     object_store: Option<Arc<S3Store>>,
+    genesis_file: Arc<GenesisFile>,
+    unlisted_local_replica_count: u64,
     former_addresses: FormerAddresses,
     registry: Registry,
     has_dropped_entries: bool,
@@ -83,15 +86,7 @@ pub fn read_genesis(
     path: &Path,
     expected_network: Option<NetworkId>,
 ) -> Result<Genesis, ConfigError> {
-    let (network, genesis) = GENESIS.read::<Genesis>(path, expected_network)?;
-    if genesis.compute_network_id() != network {
-        return Err(ConfigError::new(
-            Malformed,
-            path,
-            "its contents do not hash to its network id",
-        ));
-    }
-    Ok(genesis)
+    GenesisFile::open(path)?.read_genesis(expected_network)
 }
 
 /// The endpoint does not listen yet.
@@ -108,9 +103,10 @@ pub fn create_endpoint(
 }
 
 impl LoadedNode {
-    /// Writes nothing.
+    /// For a tool: a chain replica gets the records of other chains too. Writes nothing.
     pub fn load(config_path: &Path) -> Result<Self, ConfigError> {
-        Self::load_with_state(config_path, None)
+        Self::load_files(NodeConfig::read(config_path)?, config_path, None, RecordScope::Network)?
+            .check_role_files()
     }
 
     /// Returns the registry of the node's files, with what it had learned.
@@ -122,16 +118,21 @@ impl LoadedNode {
         self.file.resolve_path(Path::new(crate::layout::PREFERRED_LEADER_FILE))
     }
 
+    /// A chain replica gets only the records in its scope.
     /// With a `state_directory`, the node writes there instead of beside its configuration file.
     pub fn load_with_state(
         config_path: &Path,
         state_directory: Option<PathBuf>,
     ) -> Result<Self, ConfigError> {
-        let loaded =
-            Self::load_files(NodeConfig::read(config_path)?, config_path, state_directory)?;
-        loaded.check_signing_keys()?;
-        loaded.check_chain_genesis_file()?;
-        Ok(loaded)
+        let config = NodeConfig::read(config_path)?;
+        let scope = RecordScope::from_node(config.node);
+        Self::load_files(config, config_path, state_directory, scope)?.check_role_files()
+    }
+
+    fn check_role_files(self) -> Result<Self, ConfigError> {
+        self.check_signing_keys()?;
+        self.check_chain_genesis_file()?;
+        Ok(self)
     }
 
     /// For the copy of a running replica's data: the only secret that it reads is the credential.
@@ -141,26 +142,30 @@ impl LoadedNode {
     ) -> Result<Self, ConfigError> {
         let config = NodeConfig::read(config_path)?;
         let config = NodeConfig { signing_key_files: Vec::new(), object_store: None, ..config };
-        Self::load_files(config, config_path, Some(state_directory))
+        let scope = RecordScope::from_node(config.node);
+        Self::load_files(config, config_path, Some(state_directory), scope)
     }
 
     fn load_files(
         config: NodeConfig,
         config_path: &Path,
         state_directory: Option<PathBuf>,
+        scope: RecordScope,
     ) -> Result<Self, ConfigError> {
         let (file, node, network) =
             (ConfigFile(config_path.to_owned()), config.node, config.network);
-        let genesis = file.read_named_file("genesis_file", &config.genesis_file, |path| {
-            read_genesis(path, Some(network))
-        })?;
-        let (_, mut records): (_, Vec<SignedNodeRecord>) =
+        let (genesis, genesis_file) =
+            file.read_named_file("genesis_file", &config.genesis_file, |path| {
+                let genesis_file = GenesisFile::open(path)?;
+                Ok((genesis_file.read_genesis(Some(network))?, Arc::new(genesis_file)))
+            })?;
+        let (mut records, unlisted_local_replica_count) =
             file.read_named_file("node_records_file", &config.node_records_file, |path| {
-                NODE_RECORDS.read(path, Some(network))
+                read_records_in(scope, path, network, node)
             })?;
         let mut registry =
             file.read_named_file("node_records_file", &config.node_records_file, |path| {
-                read_registry(&get_registry_path(path), &genesis)
+                read_registry_in(scope, &get_registry_path(path), &genesis)
             })?;
         let state_directory = state_directory.unwrap_or_else(|| file.resolve_path(Path::new("")));
         let learned = read_learned(&state_directory.join(LEARNED_FILE), network);
@@ -173,7 +178,8 @@ impl LoadedNode {
         _ = registry.apply_later_entries(&learned.registry_entries);
         adopt_current_signatures(&mut records, &learned.node_records, &registry);
         // A later record of this node fences the process. Its own record is the first in the list.
-        records.extend(learned.node_records);
+        records
+            .extend(learned.node_records.into_iter().filter(|it| scope.contains(it.record.node)));
         let former_addresses =
             file.read_named_file("node_records_file", &config.node_records_file, |path| {
                 read_former_addresses(&get_network_file_path(path, FORMER_ADDRESSES_FILE), network)
@@ -188,7 +194,7 @@ impl LoadedNode {
             })
         };
         let own_record = find_record("node", node)?.clone();
-        for peer in config.address_overrides.keys() {
+        for peer in config.address_overrides.keys().filter(|peer| scope.contains(**peer)) {
             find_record(&format!("address_overrides.{peer}"), *peer)?;
         }
         let operator_keys = registry.list_keys(KeyHolder::Operator);
@@ -216,6 +222,8 @@ impl LoadedNode {
             object_store: object_store.transpose()?,
             config,
             genesis,
+            genesis_file,
+            unlisted_local_replica_count,
             registry,
             records,
             credential,
@@ -343,17 +351,24 @@ impl LoadedNode {
 
     /// Starts listening on `listen_address`.
     pub async fn create_context(&self, host: Host) -> Result<NodeContext, ConfigError> {
-        let (record, credential) = (self.own_record.clone(), self.credential.clone());
-        let endpoint = create_endpoint(host, &self.genesis, record, credential, &self.records);
+        let (network, scope) = (self.config.network, RecordScope::from_node(self.config.node));
+        let directory = Directory::with_scope(scope, self.records.iter().cloned());
+        directory.set_unlisted_local_replica_count(self.unlisted_local_replica_count);
         for (peer, address) in &self.config.address_overrides {
-            endpoint.get_directory().set_address_override(*peer, address);
+            directory.set_address_override(*peer, address);
         }
+        let (record, credential) = (self.own_record.clone(), self.credential.clone());
+        let endpoint =
+            Endpoint::new(host, network, self.genesis.operator_key, record, credential, directory);
+        let file = self.genesis_file.clone();
+        let genesis = match scope {
+            RecordScope::Network => GenesisSource::InMemory(Arc::new(self.genesis.clone())),
+            RecordScope::Chain(_) => GenesisSource::from_reader(move || {
+                file.read_genesis(Some(network)).map_err(|error| error.to_string())
+            }),
+        };
         // Before the endpoint listens, so that it never accepts a retired operator key.
-        let context = NodeContext::from_registry(
-            endpoint.clone(),
-            self.genesis.clone(),
-            self.registry.clone(),
-        );
+        let context = NodeContext::from_registry(endpoint.clone(), genesis, self.registry.clone());
         if self.has_dropped_entries {
             context.registry.record_dropped_entries();
         }

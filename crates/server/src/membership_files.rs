@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use buttonwood_node::MembershipUpdate;
-use buttonwood_protocol::{Genesis, NetworkId, Registry, SignedNodeRecord};
+use buttonwood_protocol::{Genesis, NetworkId, NodeId, Registry, SignedNodeRecord};
 use buttonwood_runtime::Host;
+use buttonwood_transport::RecordScope;
 
 use crate::ConfigError;
 use crate::ConfigErrorCode::Malformed;
-use crate::files::{LEARNED, REGISTRY};
+use crate::addresses::remove_port;
+use crate::files::{LEARNED, NODE_RECORDS, REGISTRY};
 use crate::layout::REGISTRY_FILE;
 
 pub const LEARNED_FILE: &str = "learned.bin";
@@ -30,12 +32,44 @@ pub(crate) fn get_network_file_path(node_records_path: &Path, name: &str) -> Pat
 
 /// The file does not exist until the first update.
 pub fn read_registry(path: &Path, genesis: &Genesis) -> Result<Registry, ConfigError> {
+    read_registry_in(RecordScope::Network, path, genesis)
+}
+
+pub(crate) fn read_registry_in(
+    scope: RecordScope,
+    path: &Path,
+    genesis: &Genesis,
+) -> Result<Registry, ConfigError> {
     let refuse = |error| ConfigError::new(Malformed, path, error);
-    let mut registry = Registry::from_genesis(genesis).map_err(refuse)?;
+    let registry = match scope {
+        RecordScope::Network => Registry::from_genesis(genesis),
+        RecordScope::Chain(chain) => Registry::from_genesis_for_replica(genesis, chain),
+    };
+    let mut registry = registry.map_err(refuse)?;
     if let Some(entries) = REGISTRY.read_if_present::<Vec<_>>(path, registry.get_network())? {
         registry.apply_later_entries(&entries).map_err(refuse)?;
     }
     Ok(registry)
+}
+
+/// Returns the records in `scope`, and how many of the others have the host address of `node`.
+pub(crate) fn read_records_in(
+    scope: RecordScope,
+    path: &Path,
+    network: NetworkId,
+    node: NodeId,
+) -> Result<(Vec<SignedNodeRecord>, u64), ConfigError> {
+    let (mut records, mut counts_by_host) = (Vec::new(), BTreeMap::<String, u64>::new());
+    NODE_RECORDS.visit_items(path, network, |mut signed: SignedNodeRecord| {
+        if scope.contains(signed.record.node) {
+            return records.push(signed);
+        }
+        signed.record.address.truncate(remove_port(&signed.record.address).len());
+        *counts_by_host.entry(signed.record.address).or_default() += 1;
+    })?;
+    let own = records.iter().find(|signed| signed.record.node == node);
+    let local_count = own.and_then(|own| counts_by_host.remove(remove_port(&own.record.address)));
+    Ok((records, local_count.unwrap_or(0)))
 }
 
 /// Returns nothing for a missing or damaged file: the node pulls its contents again.

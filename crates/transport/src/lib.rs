@@ -30,7 +30,7 @@ mod tls;
 
 pub use buttonwood_runtime::race_staggered;
 pub use channel::{Incoming, Receiver, Sender};
-pub use directory::Directory;
+pub use directory::{Directory, RecordScope};
 pub use endpoint::Endpoint;
 pub use error::{Refusal, TransportError};
 pub use group_client::GroupClient;

@@ -27,7 +27,7 @@ pub async fn read_cut(directory: &DataDirectory, genesis: &Genesis) -> Result<Cu
     let state = replayed.map_err(|error| error.to_string())?.machine;
     let checkpoint = state.get_latest_checkpoint().ok_or("it holds no checkpoint")?;
     let chains = (0..).map(ChainId).map_while(|chain| {
-        let first_header = state.get_registry().get_chain(chain)?.first_header.clone();
+        let first_header = state.get_registry().get_first_header(chain)?.clone();
         Some(ChainCut { first_header, header: state.get_chain(chain).ok()?.header.clone() })
     });
     Ok(Cut {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{ChainRecord, EpochHeader, Hash, Height, SignedHeader};
+use buttonwood_protocol::{ChainId, EpochHeader, Hash, Height, Registry, SignedHeader};
 
 use super::activity::Activity;
 use super::quota::QuotaBucket;
@@ -32,16 +32,18 @@ pub struct ChainEntry {
 }
 
 impl ChainEntry {
-    pub fn new(record: &ChainRecord, time_ms: u64) -> Self {
-        Self {
-            header: record.first_header.clone(),
-            header_hash: record.first_header.compute_hash(),
+    /// Returns `None` unless `registry` lists `chain`.
+    pub fn new(registry: &Registry, chain: ChainId, time_ms: u64) -> Option<Self> {
+        let (record, header) = (registry.get_chain(chain)?, registry.get_first_header(chain)?);
+        Some(Self {
+            header: header.clone(),
+            header_hash: header.compute_hash(),
             certified_at_ms: time_ms,
             unstored: VecDeque::new(),
             quota: QuotaBucket::new(record.quota, time_ms),
             activity: Activity::default(),
             equivocation: None,
-        }
+        })
     }
 
     pub fn get_certified_header(&self, height: Height) -> Option<&CertifiedHeader> {

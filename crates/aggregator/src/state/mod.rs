@@ -6,6 +6,7 @@ mod checkpoint_log;
 mod checkpoint_reader;
 mod hash_backfill;
 mod key_log;
+mod network_tree;
 mod proposal;
 mod quota;
 mod recovery;
@@ -15,14 +16,13 @@ mod view;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use buttonwood_merkle::log::{MerkleLog, compute_root};
+use buttonwood_merkle::log::MerkleLog;
 use buttonwood_messages::aggregator::{AggregatorError, TransferCounts};
 use buttonwood_messages::recovery::AcceptedLoss;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{
     ChainId, Checkpoint, EpochHeader, Genesis, Hash, Registry, RegistryChange, RegistryEntry,
     RegistryVersion, Signature, SignedCheckpoint, SignedHeader, hash_checkpoint_leaf,
-    hash_network_leaf,
 };
 use buttonwood_storage::Store;
 
@@ -31,11 +31,12 @@ pub use self::chain_entry::{CertifiedHeader, ChainEntry};
 pub use self::checkpoint_log::matches_local_hash;
 pub use self::checkpoint_reader::{CheckpointReader, StoredRead};
 use self::key_log::KeyLogs;
+use self::network_tree::NetworkTree;
 pub use self::proposal::Proposal;
 pub use self::recovery::RecoveryCommand;
 use self::recovery::RecoveryState;
 use self::tables::Key;
-pub use self::view::StateView;
+pub use self::view::{ChainSnapshot, StateView};
 
 pub struct AggregatorState {
     genesis_time_ms: u64,
@@ -46,10 +47,9 @@ pub struct AggregatorState {
     recovery: RecoveryState,
     earlier_losses: Vec<AcceptedLoss>,
     first_recorded_loss: Option<RegistryVersion>,
-    /// By chain id.
-    chains: Vec<ChainEntry>,
-    /// By chain id.
-    network_leaves: Vec<Hash>,
+    /// By chain id. A [`ChainSnapshot`] shares them.
+    chains: Vec<Arc<ChainEntry>>,
+    network_tree: NetworkTree,
     /// The chains that changed since `save_state`.
     unsaved_chains: BTreeSet<ChainId>,
 }
@@ -62,9 +62,9 @@ impl AggregatorState {
             registry.apply_entry(entry).expect("a stored registry entry was applied before");
         }
         let load_chain = |chain| {
-            let record = registry.get_chain(chain).expect("the id is below the chain count");
             let stored = Key::Chain(chain).read_value(store);
-            stored.unwrap_or_else(|| ChainEntry::new(record, genesis.time_ms))
+            let entry = stored.or_else(|| ChainEntry::new(&registry, chain, genesis.time_ms));
+            Arc::new(entry.expect("the id is below the chain count"))
         };
         let chains: Vec<_> = (0..registry.get_chain_count()).map(ChainId).map(load_chain).collect();
         let latest_checkpoint: Option<Checkpoint> = Key::LatestCheckpoint.read_value(store);
@@ -78,10 +78,7 @@ impl AggregatorState {
             earlier_losses: Key::EarlierLosses.read_value(store).unwrap_or_default(),
             first_recorded_loss: Key::FirstRecordedLoss.read_value(store),
             registry: Arc::new(registry),
-            network_leaves: chains
-                .iter()
-                .map(|entry| hash_network_leaf(&entry.header_hash))
-                .collect(),
+            network_tree: NetworkTree::new(chains.iter().map(|entry| &entry.header_hash)),
             chains,
             unsaved_chains: BTreeSet::new(),
         }
@@ -96,7 +93,7 @@ impl AggregatorState {
         }
         self.key_logs.save_peaks(store);
         for chain in std::mem::take(&mut self.unsaved_chains) {
-            Key::Chain(chain).write_value(store, &self.chains[chain.0 as usize]);
+            Key::Chain(chain).write_value(store, &*self.chains[chain.0 as usize]);
         }
     }
 
@@ -132,7 +129,15 @@ impl AggregatorState {
     }
 
     pub fn get_chain(&self, chain: ChainId) -> Result<&ChainEntry, AggregatorError> {
-        self.chains.get(chain.0 as usize).ok_or(AggregatorError::UnknownChain(chain))
+        self.chains
+            .get(chain.0 as usize)
+            .map(Arc::as_ref)
+            .ok_or(AggregatorError::UnknownChain(chain))
+    }
+
+    pub fn create_chain_snapshot(&self) -> ChainSnapshot {
+        let (chains, registry) = (self.chains.clone(), self.registry.clone());
+        ChainSnapshot { chains, registry, time_ms: self.get_time_ms() }
     }
 
     /// Returns the size and root of the log of the current key's checkpoints.
@@ -218,7 +223,7 @@ impl AggregatorState {
             header_count: headers_log.get_size() as u32,
             headers_root: headers_log.get_root(),
             chain_count: self.registry.get_chain_count(),
-            network_root: compute_root(&self.network_leaves),
+            network_root: self.network_tree.compute_root(),
         };
         self.key_logs.append_checkpoint(store, &checkpoint.compute_hash());
         self.unarchived_checkpoints.push_back(checkpoint);
@@ -265,14 +270,14 @@ impl AggregatorState {
             entry.certified_at_ms = time_ms;
             let (exits, claims) = (header.exit_count.into(), header.claim_count.into());
             entry.activity.record_epoch(TransferCounts { exits, claims }, is_over_quota, time_ms);
-            self.network_leaves[header.chain.0 as usize] = hash_network_leaf(&header_hash);
+            self.network_tree.set_header(header.chain.0 as usize, &header_hash);
             leaves.push(hash_checkpoint_leaf(&header_hash, is_over_quota));
             accepted.push((signed, is_over_quota));
         }
         let log = MerkleLog::new(leaves);
         for (leaf_index, (signed, is_over_quota)) in (0u32..).zip(accepted) {
             let proof = log.prove(&[leaf_index.into()]).expect("the leaf is in the log");
-            let entry = &mut self.chains[signed.header.chain.0 as usize];
+            let entry = Arc::make_mut(&mut self.chains[signed.header.chain.0 as usize]);
             let certified = CertifiedHeader { signed, sequence, leaf_index, is_over_quota, proof };
             entry.push_certified_header(certified);
         }
@@ -305,10 +310,9 @@ impl AggregatorState {
             entry.quota.set_quota(quota, time_ms);
         }
         let next_chain = ChainId(self.chains.len() as u32);
-        if let Some(record) = self.registry.get_chain(next_chain) {
-            let admitted = ChainEntry::new(record, time_ms);
-            self.network_leaves.push(hash_network_leaf(&admitted.header_hash));
-            self.chains.push(admitted);
+        if let Some(admitted) = ChainEntry::new(&self.registry, next_chain, time_ms) {
+            self.network_tree.set_header(self.chains.len(), &admitted.header_hash);
+            self.chains.push(Arc::new(admitted));
             self.unsaved_chains.insert(next_chain);
         }
         true
@@ -317,6 +321,6 @@ impl AggregatorState {
     fn get_chain_mut(&mut self, chain: ChainId) -> Option<&mut ChainEntry> {
         let entry = self.chains.get_mut(chain.0 as usize)?;
         self.unsaved_chains.insert(chain);
-        Some(entry)
+        Some(Arc::make_mut(entry))
     }
 }

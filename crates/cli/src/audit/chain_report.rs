@@ -77,7 +77,7 @@ pub async fn run_audit(
 fn list_credit_rows(summary: &AuditSummary, registry: &Registry) -> impl Iterator<Item = Value> {
     summary.credits.iter().map(|(&(source, token), flow)| {
         let latest = &summary.latest_sources[&source];
-        let first_position = registry.get_chain(source).map(|it| it.first_header.first_position);
+        let first_position = registry.get_first_header(source).map(|it| it.first_position);
         let next_position = latest.first_position.0.saturating_add(latest.exit_count.into());
         let exit_count = first_position.and_then(|first| next_position.checked_sub(first.0));
         let mut row = add_token(json!({ "source": source.0 }), token, registry);

@@ -89,8 +89,8 @@ impl Backend for MockBackend {
         })
     }
 
-    fn get_genesis(&self) -> &Genesis {
-        &self.genesis
+    fn load_genesis(&self) -> BoxFuture<'_, Result<Arc<Genesis>, ApiError>> {
+        Box::pin(async { Ok(Arc::new(self.genesis.clone())) })
     }
 
     fn get_registry(&self) -> Arc<Registry> {

@@ -7,13 +7,14 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use buttonwood_node::{MembershipUpdate, PushScope, pull_registry_entries};
+use buttonwood_node::{PushScope, pull_registry_entries};
 use buttonwood_protocol::{
     NodeId, NodeRecord, RegistryChange, RegistryEntry, SecretKey, SignedNodeRecord,
 };
 use buttonwood_runtime::Host;
-use buttonwood_transport::Endpoint;
+use buttonwood_transport::{Directory, Endpoint};
 use futures::{StreamExt, stream};
+use rayon::prelude::*;
 
 use super::RegistryAdmin;
 use crate::error::{IoContext, refuse_change};
@@ -58,10 +59,13 @@ impl RegistryAdmin {
         let records = self.deployment.list_records().into_iter().map(|signed| signed.record);
         // The next key must never vouch for the credential that it retires.
         let records = records.filter(|record| record.node != NodeId::Operator);
-        let node_records =
-            records.map(|record| record.sign(self.registry.get_network(), next_key)).collect();
-        let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
-        self.push_to_nodes(self.list_all_nodes(), &update, PushScope::NextSignatures).await;
+        let records = Directory::new(self.sign_records(records.collect(), next_key));
+        self.push_to_nodes(self.list_all_nodes(), &records, PushScope::NextSignatures).await;
+    }
+
+    fn sign_records(&self, records: Vec<NodeRecord>, key: &SecretKey) -> Vec<SignedNodeRecord> {
+        let network = self.registry.get_network();
+        records.into_par_iter().map(|record| record.sign(network, key)).collect()
     }
 
     /// Completes an interrupted rotation if any reachable node knows of it. It does not need the
@@ -164,10 +168,8 @@ impl RegistryAdmin {
             self.reopen_deployment()?;
         }
         // A client trusts a node's TLS certificate only under the current key.
-        let records = self.deployment.list_records().into_iter();
-        let records =
-            records.map(|signed| signed.record.sign(self.registry.get_network(), &next.key));
-        self.deployment.insert_records(records.collect())?;
+        let records = self.deployment.list_records().into_iter().map(|signed| signed.record);
+        self.deployment.insert_records(self.sign_records(records.collect(), &next.key))?;
         self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");
         self.publish().await;
         for path in [NEXT_KEY_FILE, NEXT_CREDENTIAL_FILE].map(|name| self.get_path(name)) {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use buttonwood_node::{
     MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope, pull_membership,
 };
-use buttonwood_protocol::{NodeId, SignedNodeRecord};
-use buttonwood_transport::TransportError;
+use buttonwood_protocol::{ChainId, NodeId, SignedNodeRecord};
+use buttonwood_transport::{Directory, RecordScope, TransportError};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
@@ -21,7 +21,10 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_PUSHES: usize = 512;
 /// Between the pushes to two nodes. Each costs a handshake, and after a change two syncs.
 const PUSH_SPACING: Duration = Duration::from_millis(2);
+/// The pushes of one publication start within this time, and so closer together in a large network.
+const MAX_PUSH_SPREAD: Duration = Duration::from_secs(2);
 const GRADUAL_PUSH_SPACING: Duration = Duration::from_millis(10);
+const MAX_GRADUAL_PUSH_SPREAD: Duration = Duration::from_secs(10);
 
 pub struct Publication {
     pub updated_count: usize,
@@ -30,12 +33,13 @@ pub struct Publication {
     pub unreached_nodes: BTreeMap<NodeId, String>,
 }
 
-/// Starts `call` for one of `nodes` after each `spacing`.
+/// Starts `call` for one of `nodes` after each `spacing`, or sooner so that all start within `max_spread`.
 async fn call_nodes<F: Future>(
     nodes: Vec<NodeId>,
-    spacing: Duration,
+    (spacing, max_spread): (Duration, Duration),
     call: impl Fn(NodeId) -> F,
 ) -> BTreeMap<NodeId, F::Output> {
+    let spacing = spacing.min(max_spread / nodes.len().max(1) as u32);
     let (started_at, call) = (Instant::now(), &call);
     let calls = stream::iter(nodes.into_iter().zip(0..)).map(|(node, index)| async move {
         sleep_until(started_at + spacing * index).await;
@@ -44,7 +48,23 @@ async fn call_nodes<F: Future>(
     calls.buffer_unordered(MAX_CONCURRENT_PUSHES).collect().await
 }
 
+/// Returns those of `records` that `node` holds.
+fn select_records(records: &Directory, node: NodeId) -> MembershipUpdate {
+    let mut node_records = Vec::new();
+    let scope = RecordScope::from_node(node);
+    records.visit_records_in(scope, |signed| node_records.push(signed.clone()));
+    MembershipUpdate { node_records, ..MembershipUpdate::default() }
+}
+
 impl RegistryAdmin {
+    /// For a change that revokes nothing, and adds no record to another chain's scope. The other chains'
+    /// sequencers fetch it when a checkpoint names its version, and their followers pull it.
+    pub async fn publish_to_hub_and_chain(&self, chain: ChainId) -> Publication {
+        let mut nodes = self.list_all_nodes();
+        nodes.retain(|node| RecordScope::Chain(chain).contains(*node));
+        self.publish_to(nodes).await
+    }
+
     /// Brings every reachable node up to date, and removes the records that a retired operator key
     /// has forged. A node whose records then differ from the operator's counts as unreached.
     pub async fn publish(&self) -> Publication {
@@ -54,7 +74,8 @@ impl RegistryAdmin {
     /// Updates one node after another, for a change that is not urgent. That spreads over time the
     /// verification and the sync that hundreds of new records cost each node.
     pub(crate) async fn publish_gradually(&self) {
-        self.update_nodes_with_spacing(self.list_all_nodes(), GRADUAL_PUSH_SPACING).await;
+        let pacing = (GRADUAL_PUSH_SPACING, MAX_GRADUAL_PUSH_SPREAD);
+        call_nodes(self.list_all_nodes(), pacing, |node| self.update_node(node)).await;
     }
 
     /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down.
@@ -77,12 +98,9 @@ impl RegistryAdmin {
     pub(crate) async fn publish_to(&self, nodes: Vec<NodeId>) -> Publication {
         let reports = self.update_nodes(nodes).await;
         let node_count = reports.len();
-        let expected = &self.compute_digest();
         let failures = stream::iter(reports).map(|(node, report)| async move {
             match report {
-                Ok(report) if self.has_published_records(node, &report.digest, expected).await => {
-                    None
-                }
+                Ok(report) if self.has_published_records(node, &report.digest).await => None,
                 Ok(_) => Some((node, "its node records differ from the operator's".to_owned())),
                 Err(cause) => Some((node, cause)),
             }
@@ -97,19 +115,20 @@ impl RegistryAdmin {
         records
     }
 
-    /// Returns whether `node`, which has reported `digest`, has the records of `expected`, apart from
+    fn compute_expected_digest(&self, node: NodeId) -> MembershipDigest {
+        MembershipDigest::compute_for_node(node, &self.registry, self.endpoint.get_directory())
+    }
+
+    /// Returns whether `node`, which has reported `digest`, has the operator's records, apart from
     /// those of withheld replicas.
-    async fn has_published_records(
-        &self,
-        node: NodeId,
-        digest: &MembershipDigest,
-        expected: &MembershipDigest,
-    ) -> bool {
+    async fn has_published_records(&self, node: NodeId, digest: &MembershipDigest) -> bool {
+        let expected = &self.compute_expected_digest(node);
         let is_equal = digest.has_same_records(expected);
         if is_equal || self.withheld_replicas.is_empty() {
             return is_equal;
         }
-        let own = digest.build_update(&self.registry, self.endpoint.get_directory()).node_records;
+        let own =
+            digest.build_update(node, &self.registry, self.endpoint.get_directory()).node_records;
         pull_membership(&self.endpoint, node, expected).await.is_ok_and(|pulled| {
             self.remove_withheld_records(pulled.node_records) == self.remove_withheld_records(own)
         })
@@ -135,30 +154,21 @@ impl RegistryAdmin {
         &self,
         nodes: Vec<NodeId>,
     ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
-        self.update_nodes_with_spacing(nodes, PUSH_SPACING).await
+        call_nodes(nodes, (PUSH_SPACING, MAX_PUSH_SPREAD), |node| self.update_node(node)).await
     }
 
-    async fn update_nodes_with_spacing(
-        &self,
-        nodes: Vec<NodeId>,
-        spacing: Duration,
-    ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
-        call_nodes(nodes, spacing, |node| self.update_node(node)).await
-    }
-
-    /// Sends the same `update` to each of `nodes`.
+    /// Sends each of `nodes` its part of `records`.
     pub(super) async fn push_to_nodes(
         &self,
         nodes: Vec<NodeId>,
-        update: &MembershipUpdate,
+        records: &Directory,
         scope: PushScope,
     ) -> BTreeMap<NodeId, Result<NodeReport, TransportError>> {
         let push = |node| async move {
-            PushClient::new(&self.endpoint, node)
-                .push_update(update.clone(), scope, PUSH_TIMEOUT)
-                .await
+            let client = PushClient::new(&self.endpoint, node);
+            client.push_update(select_records(records, node), scope, PUSH_TIMEOUT).await
         };
-        call_nodes(nodes, PUSH_SPACING, push).await
+        call_nodes(nodes, (PUSH_SPACING, MAX_PUSH_SPREAD), push).await
     }
 
     async fn update_node(&self, node: NodeId) -> Result<NodeReport, String> {
@@ -167,15 +177,17 @@ impl RegistryAdmin {
             client.push_update(update, scope, PUSH_TIMEOUT).await.map_err(|error| error.to_string())
         };
         let mut report = push(MembershipUpdate::default(), PushScope::Changes).await?;
-        let mut update = report.digest.build_update(&self.registry, self.endpoint.get_directory());
+        let mut update =
+            report.digest.build_update(node, &self.registry, self.endpoint.get_directory());
         update.node_records = self.remove_withheld_records(update.node_records);
         if update != MembershipUpdate::default() {
             report = push(update, PushScope::Changes).await?;
         }
         if self.registry.get_operator_key_index() > 0
-            && !report.digest.has_same_records(&self.compute_digest())
+            && !report.digest.has_same_records(&self.compute_expected_digest(node))
         {
-            let node_records = self.remove_withheld_records(self.deployment.list_records());
+            let node_records = self.deployment.list_records_in(RecordScope::from_node(node));
+            let node_records = self.remove_withheld_records(node_records);
             let update = MembershipUpdate { node_records, ..MembershipUpdate::default() };
             report = push(update, PushScope::AllRecords).await?;
         }

@@ -15,14 +15,12 @@ use buttonwood_messages::recovery::{
     AcceptLoss, AcceptedLoss, DeclareLoss, GetRecoveryStatus, GetStartVersion,
     HISTORY_LEASE_DURATION, Halt, RecoveryStatus,
 };
-use buttonwood_node::{
-    AggregatorCallError, AggregatorClient, MembershipUpdate, PushScope, pull_registry_entries,
-};
+use buttonwood_node::{AggregatorCallError, AggregatorClient, PushScope, pull_registry_entries};
 use buttonwood_protocol::{
     ChainId, GroupId, Height, KeyHolder, NodeId, PublicKey, RegistryChange, RegistryVersion,
     list_replicas,
 };
-use buttonwood_transport::{Refusal, RpcClient, TransportError};
+use buttonwood_transport::{Directory, Refusal, RpcClient, TransportError};
 use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -119,8 +117,7 @@ impl RegistryAdmin {
     }
 
     async fn list_nodes_refusing_key(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
-        let results =
-            self.push_to_nodes(nodes, &MembershipUpdate::default(), PushScope::Changes).await;
+        let results = self.push_to_nodes(nodes, &Directory::default(), PushScope::Changes).await;
         let key_refusal = Refusal::InvalidSignature { node: NodeId::Operator };
         let refusals = results.into_iter().filter(|(_, result)| {
             matches!(result, Err(TransportError::Refused { refusal, .. }) if *refusal == key_refusal)

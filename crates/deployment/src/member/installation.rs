@@ -107,7 +107,7 @@ impl Member {
         registry: &Registry,
     ) -> Result<Vec<NodeRecord>, DeploymentError> {
         let (chain, request) = (admission.chain, &self.request);
-        let ledger_hash = registry.get_chain(chain).map(|record| record.first_header.ledger_hash);
+        let ledger_hash = registry.get_first_header(chain).map(|header| header.ledger_hash);
         if registry.list_keys(KeyHolder::Chain(chain)).first() != Some(&request.key)
             || ledger_hash != Some(request.compute_ledger_hash(chain))
         {

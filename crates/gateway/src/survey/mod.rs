@@ -266,8 +266,8 @@ mod tests {
             ready(reply).boxed()
         }
 
-        fn get_genesis(&self) -> &Genesis {
-            &self.network.genesis
+        fn load_genesis(&self) -> BoxFuture<'_, Result<Arc<Genesis>, ApiError>> {
+            Box::pin(async { Ok(Arc::new(self.network.genesis.clone())) })
         }
 
         fn get_registry(&self) -> Arc<Registry> {

@@ -6,6 +6,7 @@ mod fork;
 mod rules;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -43,7 +44,6 @@ pub struct ChainRecord {
     pub is_active: bool,
     /// Paused, and not expected back: honest chains send it no new exit.
     pub is_closed: bool,
-    pub first_header: EpochHeader,
     pub admitted_version: RegistryVersion,
     /// False for a chain that runs other software and takes part only through the public API.
     pub has_replicas: bool,
@@ -77,6 +77,10 @@ pub struct Registry {
     attestation_threshold: u8,
     checkers: Vec<CheckerRecord>,
     chains: Vec<ChainRecord>,
+    /// By ascending chain.
+    first_headers: Arc<Vec<EpochHeader>>,
+    /// The chain of [`Self::from_genesis_for_replica`].
+    replica_chain: Option<ChainId>,
     token_list: TokenList,
 }
 
@@ -199,6 +203,12 @@ impl Registry {
 
     pub fn get_chain(&self, chain: ChainId) -> Option<&ChainRecord> {
         self.chains.get(chain.0 as usize)
+    }
+
+    /// Returns the header of `chain` at height 0. A replica's registry has only that of its own chain.
+    pub fn get_first_header(&self, chain: ChainId) -> Option<&EpochHeader> {
+        let index = self.first_headers.binary_search_by_key(&chain, |header| header.chain).ok()?;
+        Some(&self.first_headers[index])
     }
 
     /// Returns whether `chain` is listed as one that no node of the network serves.

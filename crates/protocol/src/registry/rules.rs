@@ -1,5 +1,7 @@
 //! The rules by which the genesis and each entry change the registry.
 
+use std::sync::Arc;
+
 use super::KeyPeriod;
 use crate::limits::{MAX_CHAINS, MAX_CHECKERS};
 use crate::token_listing::TokenList;
@@ -26,6 +28,19 @@ fn check_threshold(threshold: u8, checker_count: usize) -> Result<u8, RegistryEr
 
 impl Registry {
     pub fn from_genesis(genesis: &Genesis) -> Result<Self, RegistryError> {
+        Self::build(genesis, None)
+    }
+
+    /// For a replica of `chain`, which has compared the hash of `genesis` with its network's id. It
+    /// neither keeps the first headers of other chains, nor validates their keys in `genesis` again.
+    pub fn from_genesis_for_replica(
+        genesis: &Genesis,
+        chain: ChainId,
+    ) -> Result<Self, RegistryError> {
+        Self::build(genesis, Some(chain))
+    }
+
+    fn build(genesis: &Genesis, replica_chain: Option<ChainId>) -> Result<Self, RegistryError> {
         let period = KeyPeriod {
             key: check_key(genesis.aggregator_key)?,
             first_sequence: 1,
@@ -43,6 +58,8 @@ impl Registry {
             attestation_threshold: threshold,
             checkers: Vec::new(),
             chains: Vec::with_capacity(genesis.chains.len()),
+            first_headers: Arc::default(),
+            replica_chain,
             token_list: TokenList::default(),
         };
         for key in &genesis.checker_keys {
@@ -165,14 +182,20 @@ impl Registry {
         if first_header != expected_header {
             return Err(RegistryError::InvalidFirstHeader(chain));
         }
-        let (key, quota) = (check_key(key)?, check_quota(quota)?);
+        let is_kept = self.replica_chain.is_none_or(|own_chain| own_chain == chain);
+        if is_kept || admitted_version > RegistryVersion(0) {
+            check_key(key)?;
+        }
+        check_quota(quota)?;
+        if is_kept {
+            Arc::make_mut(&mut self.first_headers).push(first_header);
+        }
         self.chains.push(ChainRecord {
             has_replicas: true,
             key,
             quota,
             is_active: true,
             is_closed: false,
-            first_header,
             admitted_version,
         });
         Ok(())

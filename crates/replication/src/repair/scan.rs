@@ -56,8 +56,9 @@ fn compute_rate_share(context: &ReplicaContext) -> u64 {
         Some(address.rsplit_once(':')?.0)
     }
     let own_host_name = get_host_name(&context.peers.own_record.record.address);
-    let mut replica_count = 0;
-    context.peers.endpoint.get_directory().visit_records(|signed| {
+    let directory = context.peers.endpoint.get_directory();
+    let mut replica_count = directory.get_unlisted_local_replica_count();
+    directory.visit_records(|signed| {
         let is_local = get_host_name(&signed.record.address) == own_host_name;
         replica_count += u64::from(is_local && signed.record.node.get_group().is_some());
     });

@@ -195,7 +195,7 @@ impl Liar {
         let mut spent_exit = None;
         for source in self.iterate_other_chains() {
             let next_position = self.hub.get_chain_view(source).await.header.get_next_position();
-            let genesis = &self.hub.context.genesis.chains[source.0 as usize];
+            let genesis = &self.node.genesis.chains[source.0 as usize];
             if next_position == genesis.first_header.first_position {
                 continue;
             }

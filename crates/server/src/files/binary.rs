@@ -87,6 +87,37 @@ impl FileKind {
         bytes: &[u8],
         expected_network: Option<NetworkId>,
     ) -> Result<(NetworkId, T), ConfigError> {
+        let (network, body) = self.open_envelope(path, bytes, expected_network)?;
+        let value = decode(body);
+        Ok((
+            network,
+            value.map_err(|error| ConfigError::new(ConfigErrorCode::Malformed, path, error))?,
+        ))
+    }
+
+    /// Calls `visit` with each item of a file whose value is a `Vec<T>`.
+    pub fn visit_items<T: BorshDeserialize>(
+        self,
+        path: &Path,
+        network: NetworkId,
+        mut visit: impl FnMut(T),
+    ) -> Result<(), ConfigError> {
+        let bytes = read_prefix(path, u64::MAX)?;
+        let (_, mut body) = self.open_envelope(path, &bytes, Some(network))?;
+        let result = u32::deserialize(&mut body).and_then(|count| {
+            (0..count).try_for_each(|_| T::deserialize(&mut body).map(&mut visit))?;
+            borsh::from_slice::<()>(body)
+        });
+        result.map_err(|error| ConfigError::new(ConfigErrorCode::Malformed, path, error))
+    }
+
+    /// Returns the network and the encoded value.
+    fn open_envelope<'a>(
+        self,
+        path: &Path,
+        bytes: &'a [u8],
+        expected_network: Option<NetworkId>,
+    ) -> Result<(NetworkId, &'a [u8]), ConfigError> {
         use ConfigErrorCode::{ForeignData, Malformed};
         let refuse = |code, cause: String| ConfigError::new(code, path, cause);
         let header = bytes.get(..HEADER_BYTES).and_then(|header| decode(header).ok());
@@ -109,7 +140,6 @@ impl FileKind {
             _ => None,
         };
         let body = contents.and_then(|contents| contents.get(HEADER_BYTES..));
-        let value = decode(body.ok_or_else(|| refuse(Malformed, "checksum mismatch".to_owned()))?);
-        Ok((network, value.map_err(|error| refuse(Malformed, error.to_string()))?))
+        Ok((network, body.ok_or_else(|| refuse(Malformed, "checksum mismatch".to_owned()))?))
     }
 }

@@ -119,7 +119,10 @@ impl Endpoint {
         let unavailable = Refusal::ServiceUnavailable { service_id };
         let service = self.0.services.lock().get(&service_id).cloned();
         let service = service.ok_or(unavailable.clone())?;
-        if !(service.is_allowed)(peer.node, server) {
+        // This node would not learn that a peer outside its scope has been replaced.
+        if !(service.is_allowed)(peer.node, server)
+            || !self.0.directory.get_scope().contains(peer.node)
+        {
             return Err(Refusal::NotAllowed { service_id, client: peer.node, server });
         }
         let slot = service.connections.try_reserve_owned().map_err(|_| unavailable)?;

@@ -94,7 +94,7 @@ fn admit_other_software(hosts: &Hosts) {
     hosts.apply_change("admit-chain other/request.toml --output-file other.bin");
     install_admission(hosts, "other.bin --deployment other").expect_json();
     let registry = Admission::read(&hosts.get_path("other.bin")).unwrap().build_registry().unwrap();
-    assert_eq!(registry.get_chain(ChainId(5)).unwrap().first_header.ledger_hash, [7; 32]);
+    assert_eq!(registry.get_first_header(ChainId(5)).unwrap().ledger_hash, [7; 32]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,6 +4,7 @@ mod admission;
 mod devnet;
 mod forged_records;
 mod interruptions;
+mod partial_membership;
 mod placement;
 mod registry;
 mod repairs;
