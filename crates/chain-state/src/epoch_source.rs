@@ -154,7 +154,10 @@ impl EpochSource {
 
     pub fn get_record_bytes(&self) -> usize {
         match self {
-            Self::Archived(source) => source.location.record.get_length(),
+            // The rows of withdrawals with many outputs are much shorter than their witness.
+            Self::Archived(ArchivedSource { location, .. }) => {
+                location.record.get_length().max(location.witness_bytes as usize)
+            }
             Self::Staged { record, .. } => record.len(),
             Self::Compacted { location, .. } => location.extent.record_bytes as usize,
         }

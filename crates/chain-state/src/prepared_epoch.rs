@@ -28,7 +28,7 @@ impl PreparedEpoch {
     /// `hashes` are those with which the entry's operations were verified and executed.
     ///
     /// # Panics
-    /// If the rows give other hashes. Every replica would apply them, and no checker sees a signature.
+    /// If the rows give other hashes or balances. Every replica would apply them, and no checker sees either.
     pub fn new(
         chain: ChainId,
         sealed: SealedEpoch,
@@ -37,8 +37,10 @@ impl PreparedEpoch {
     ) -> Self {
         let max_implied_time_ms = sealed.entry.timestamp_ms.saturating_add(MAX_TIMESTAMP_LAG_MS);
         let sealed_at_ms = sealed_at_ms.filter(|time_ms| *time_ms > max_implied_time_ms);
-        let command =
-            Command::build_rows(|bytes| encode_entry(chain, sealed, sealed_at_ms, hashes, bytes));
+        let mut executed_changes = None;
+        let command = Command::build_rows(|bytes| {
+            executed_changes = Some(encode_entry(chain, sealed, sealed_at_ms, hashes, bytes));
+        });
         let rows = Command::borrow_rows(&command).expect("the command holds rows");
         let decoded = RowEntry::open(rows).and_then(|entry| entry.decode_rows());
         let decoded = decoded.expect("the encoder writes valid rows");
@@ -47,6 +49,8 @@ impl PreparedEpoch {
             decoded.items.batch.content_hashes.iter().eq(verified_hashes),
             "the rows do not hold the operations whose signatures were verified"
         );
+        let has_executed_changes = executed_changes.as_ref() == Some(&decoded.ledger_changes);
+        assert!(has_executed_changes, "the rows do not hold the balances that were computed");
         Self { command, decoded }
     }
 }

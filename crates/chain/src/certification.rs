@@ -108,3 +108,26 @@ impl Certification {
         Ok(inclusions.into_iter().skip(known_count as usize).map(certify_next).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::RegistryVersion;
+
+    use super::*;
+    use crate::state::testing::TestChain;
+
+    #[test]
+    fn no_inclusion_is_recorded_if_one_is_of_another_header() {
+        let mut chain = TestChain::new();
+        let stored_header = chain.machine.get_header().clone();
+        let epochs = [chain.apply_epoch(1), chain.apply_epoch(1)];
+        let inclusions =
+            chain.network.certify_headers(&epochs.each_ref().map(|it| it.get_header()));
+        let quota =
+            QuotaLevel { available_exits: 0, time_ms: 0, registry_version: RegistryVersion(0) };
+        let mut certification = Certification::new(stored_header, epochs.into(), quota);
+        assert!(certification.add_inclusions(Height(1), vec![inclusions[0].clone(); 2]).is_err());
+        assert_eq!(certification.get_certified_height(), Height(0));
+        assert_eq!(certification.add_inclusions(Height(1), inclusions).unwrap().len(), 2);
+    }
+}

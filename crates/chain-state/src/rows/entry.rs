@@ -78,14 +78,15 @@ impl Row<0> for Address {
     }
 }
 
-/// Appends the entry of `sealed` to `bytes`. `hashes` are those of its operations.
+/// Appends the entry of `sealed` to `bytes`, and returns its ledger changes. `hashes` are those of its
+/// operations.
 pub fn encode_entry(
     chain: ChainId,
     sealed: SealedEpoch,
     sealed_at_ms: Option<u64>,
     hashes: &[OperationHashes],
     bytes: &mut Vec<u8>,
-) {
+) -> LedgerChanges {
     let SealedEpoch { run, height, stored_height, mut entry, refusals, skips_block } = sealed;
     let (claims, changes) = (std::mem::take(&mut entry.claims), &entry.ledger_changes);
     let assignment = RowAssignment::new(&entry.operations);
@@ -125,10 +126,11 @@ pub fn encode_entry(
         inclusions: entry.inclusions,
         delivery_cursors: entry.delivery_cursors,
         refusals,
-        supplies: entry.ledger_changes.supplies,
+        supplies: entry.ledger_changes.supplies.clone(),
         tables: tables.into_shapes(),
     };
     append_header(&header, bytes);
+    entry.ledger_changes
 }
 
 /// An entry, read in place. Opening it checks only its headers.

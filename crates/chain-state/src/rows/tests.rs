@@ -243,6 +243,15 @@ fn a_replica_stops_at_the_certificate_of_another_header_than_its_own() {
 }
 
 #[test]
+#[should_panic(expected = "the rows do not hold the operations whose signatures were verified")]
+fn a_sequencer_proposes_no_rows_with_other_operations_than_it_verified() {
+    let mut sealed = TestChain::new().seal_random_epoch(2, 4, false);
+    let hashes = buttonwood_protocol::hash_operations(&sealed.entry.operations);
+    sealed.entry.operations[0].operation.transfer_id.0[0] ^= 1;
+    crate::PreparedEpoch::new(ChainId(0), sealed, None, &hashes);
+}
+
+#[test]
 fn rows_on_another_parent_are_ignored() {
     assert_eq!(apply_modified_epoch(|sealed| sealed.entry.parent_hash[0] ^= 1), Ok(false));
     assert_eq!(apply_modified_epoch(|sealed| sealed.height = Height(3)), Ok(false));
