@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, Amount, Height, LedgerState, TokenId, TokenSupply};
-use buttonwood_storage::{Store, StoreView, TableWriter};
+use buttonwood_storage::{Store, StoreView};
 use tokio::time::Instant;
 
 use super::BalanceCache;
@@ -36,12 +36,9 @@ impl LedgerChanges {
         for (index, supply) in &self.supplies {
             SUPPLIES.put(store, index, supply);
         }
-        let write_balances = |writer: &mut TableWriter| {
-            for (key, amount) in &self.balances {
-                BALANCES.write_row(writer, key, (*amount != Amount::ZERO).then_some(amount));
-            }
-        };
-        store.write_table_beside(BALANCES.prefix, write_balances, estimated_cost, work)
+        let balances = self.balances.iter();
+        let rows = balances.map(|&(key, amount)| (key, (amount != Amount::ZERO).then_some(amount)));
+        BALANCES.write_sorted_beside(store, rows, estimated_cost, work)
     }
 }
 

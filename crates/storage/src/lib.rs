@@ -31,6 +31,7 @@ mod parity;
 mod posting_index;
 mod record;
 mod snapshot;
+mod sorted_runs;
 mod store;
 mod table;
 mod table_scan;
@@ -48,7 +49,6 @@ pub use data_directory::{
 pub use direction::Direction;
 pub use error::{StorageError, indicates_damage};
 pub use id_index::{IdMatch, IdRuns, LOCATION_INDEX_BITS, SenderQuery, UnflushedId};
-pub use overlay::TableWriter;
 pub use packed_rows::{pack_rows, unpack_rows};
 pub use packed_table::{PackedTable, PackedValue};
 pub use parity::{ParityRepair, ParityWriter};

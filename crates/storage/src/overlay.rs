@@ -5,8 +5,9 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use buttonwood_runtime::BlockingDrop;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 
+use crate::sorted_runs::SortedRuns;
 use crate::tables::KeyRange;
 use crate::{Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value};
 
@@ -47,7 +48,7 @@ impl Overlay {
         &'a self,
         range: KeyRange<'a>,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a Key, &'a Option<Value>)> {
+    ) -> impl Iterator<Item = (&'a [u8], &'a Option<Value>)> {
         let get_prefix = |bound: Bound<&[u8]>| match bound {
             Bound::Included(key) | Bound::Excluded(key) => key.first().copied(),
             Bound::Unbounded => None,
@@ -61,21 +62,21 @@ impl Overlay {
 }
 
 /// Changes the keys that start with one byte.
-pub struct TableWriter<'a> {
-    pub(crate) prefix: u8,
-    pub(crate) overlay: &'a mut TableOverlay,
-    pub(crate) unflushed_bytes: &'a mut usize,
+pub(crate) struct TableWriter<'a> {
+    pub prefix: u8,
+    pub overlay: &'a mut TableOverlay,
+    pub unflushed_bytes: &'a mut usize,
 }
 
 impl TableWriter<'_> {
     /// `key` has 1 to `MAX_KEY_BYTES` bytes, and `value` at most `MAX_VALUE_BYTES`.
-    pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) {
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
         let length = value.len();
         assert!(length <= MAX_VALUE_BYTES, "value length {length} exceeds {MAX_VALUE_BYTES}");
         self.write_entry(key, Some(Value::new(value)));
     }
 
-    pub(crate) fn delete(&mut self, key: &[u8]) {
+    pub fn delete(&mut self, key: &[u8]) {
         self.write_entry(key, None);
     }
 
@@ -92,24 +93,32 @@ impl TableWriter<'_> {
     }
 }
 
-/// While no clone exists, this is one B-tree.
+/// A table is written either by row, to `layers`, or by batch, to `runs`.
 #[derive(Clone, Default)]
 pub(crate) struct TableOverlay {
-    /// Oldest first. A view that outlives a flush or a merge is a layer's last owner.
+    /// Oldest first. A view that outlives a flush or a merge is a layer's last owner. While no clone
+    /// exists, this is one B-tree.
     layers: Vec<SharedLayer>,
+    runs: SortedRuns,
 }
 
 impl TableOverlay {
     pub fn is_empty(&self) -> bool {
-        self.layers.is_empty()
+        self.layers.is_empty() && self.runs.is_empty()
+    }
+
+    pub fn open_runs(&mut self) -> &mut SortedRuns {
+        assert!(self.layers.is_empty(), "a table that is written by row was written by batch");
+        &mut self.runs
     }
 
     fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
-        self.layers.iter().rev().find_map(|layer| layer.get(key))
+        self.layers.iter().rev().find_map(|layer| layer.get(key)).or_else(|| self.runs.get(key))
     }
 
     /// Returns the replaced entry, unless a clone has held it since it was written.
     fn insert(&mut self, key: Key, value: Option<Value>) -> Option<Option<Value>> {
+        assert!(self.runs.is_empty(), "a table that is written by batch was written by row");
         if self.layers.last().is_none_or(|layer| Arc::strong_count(layer) > 1) {
             // Each shared layer is over twice the next, so there are few, and copies are amortized.
             self.merge_layers(|older, newer| older.len() <= 2 * newer.len());
@@ -132,11 +141,16 @@ impl TableOverlay {
         &'a self,
         range: KeyRange<'a>,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a Key, &'a Option<Value>)> {
-        let layers = self.layers.iter().rev().enumerate().map(move |(age, layer)| {
-            direction.orient(layer.range::<[u8], _>(range)).map(move |entry| (entry, age))
+    ) -> impl Iterator<Item = (&'a [u8], &'a Option<Value>)> {
+        let layers = self.layers.iter().rev().map(move |layer| {
+            Either::Left(layer.range::<[u8], _>(range).map(|(key, value)| (&key[..], value)))
         });
+        let runs = self.runs.select_range(range);
+        let runs = runs.map(|run| Either::Right(run.iter().map(|it| (it.get_key(), &it.value))));
         layers
+            .chain(runs)
+            .enumerate()
+            .map(move |(age, entries)| direction.orient(entries).map(move |entry| (entry, age)))
             .kmerge_by(move |((left, _), left_age), ((right, _), right_age)| {
                 direction.compare(left, right).then(left_age.cmp(right_age)).is_lt()
             })
@@ -150,6 +164,7 @@ mod tests {
     use std::ops::Bound::Unbounded;
 
     use super::*;
+    use crate::sorted_runs::RunEntry;
 
     #[test]
     fn clones_keep_their_entries_and_the_layers_stay_few() {
@@ -167,11 +182,53 @@ mod tests {
             assert!(model.iter().all(|(key, value)| clone.get(key) == Some(value)));
             for direction in [Direction::Ascending, Direction::Descending] {
                 let entries = clone.iterate_range((Unbounded, Unbounded), direction);
-                assert!(entries.eq(direction.orient(model.iter())));
+                assert!(
+                    entries
+                        .eq(direction.orient(model.iter()).map(|(key, value)| (&key[..], value)))
+                );
             }
         }
         overlay.insert(Key::from_slice(&[1]), None);
         assert_eq!(overlay.layers.len(), 1);
+    }
+
+    #[test]
+    fn clones_keep_their_batches_and_the_runs_stay_few() {
+        let (mut overlay, mut model, mut clones) =
+            (TableOverlay::default(), Layer::new(), Vec::new());
+        // Many keys differ only in their length, or in their second half.
+        let build_key = |number: u32| {
+            let key = [[0; 15], [(number / 48) as u8; 15]].concat();
+            Key::from_slice(
+                &[&[(number % 3) as u8], &key[..15 + number as usize / 3 % 16]].concat(),
+            )
+        };
+        for batch in 0..300u32 {
+            let rows = Layer::from_iter((0..batch * 13 % 41).map(|index| {
+                let number = (batch * 31 + index * 17) % 601;
+                (build_key(number), (index % 5 > 0).then(|| Value::new(&batch.to_be_bytes())))
+            }));
+            let run = rows.iter().map(|(key, value)| RunEntry::new(key, value.as_deref()));
+            overlay.open_runs().push_run(run.collect());
+            model.extend(rows);
+            clones.extend((batch % 7 == 0).then(|| (overlay.clone(), model.clone())));
+            assert!(overlay.runs.count_bytes() <= 2 * model.len() * size_of::<RunEntry>());
+            assert!(overlay.runs.select_range((Unbounded, Unbounded)).count() <= 10);
+        }
+        for (clone, model) in clones {
+            assert!((0..700).map(build_key).all(|key| clone.get(&key) == model.get(&key)));
+            assert_eq!(clone.get(&[0; 40]), None);
+            let (start, end) = (build_key(9), build_key(301));
+            for (range, direction) in itertools::iproduct!(
+                [(Unbounded, Unbounded), (Bound::Excluded(&start[..]), Bound::Included(&end[..]))],
+                [Direction::Ascending, Direction::Descending]
+            ) {
+                let expected = direction.orient(model.range::<[u8], _>(range));
+                assert!(
+                    clone.iterate_range(range, direction).eq(expected.map(|it| (&it.0[..], it.1)))
+                );
+            }
+        }
     }
 
     #[test]
@@ -181,7 +238,13 @@ mod tests {
             let key = Key::from_slice(&[[7, 0, 255, 3][usize::from(number % 4)], number % 7]);
             let value = (number % 5 > 0).then(|| Value::new(&[number]));
             model.insert(key.clone(), value.clone());
-            overlay.open_table(key[0]).insert(key, value);
+            match key[0] {
+                3 => overlay
+                    .open_table(3)
+                    .open_runs()
+                    .push_run(vec![RunEntry::new(&key, value.as_deref())]),
+                prefix => _ = overlay.open_table(prefix).insert(key, value),
+            }
             clones.extend((number % 3 == 0).then(|| (overlay.clone(), model.clone())));
         }
         let keys: [&[u8]; 7] = [&[], &[0, 2], &[3], &[3, 4], &[5], &[7, 1], &[255, 3]];
@@ -194,7 +257,9 @@ mod tests {
             let [starts, ends] =
                 [start, end].map(|key| [Bound::Included(key), Bound::Excluded(key), Unbounded]);
             for range in itertools::iproduct!(starts, ends) {
-                let expected = direction.orient(model.range::<[u8], _>(range));
+                let expected = direction
+                    .orient(model.range::<[u8], _>(range))
+                    .map(|(key, value)| (&key[..], value));
                 assert!(clone.iterate_range(range, direction).eq(expected), "range {range:?}");
             }
         }

@@ -13,6 +13,7 @@ use crate::error::{Result, StorageError};
 use crate::generation::{ARCHIVE_LENGTH_KEY, ARCHIVE_START_KEY, Generation, StateDirectory};
 use crate::id_index::{FingerprintKey, MANIFEST_KEY, RecentIds};
 use crate::overlay::{Overlay, TableWriter};
+use crate::sorted_runs::RunEntry;
 use crate::{
     ArchiveReader, DataDirectory, Direction, Key, RecordLocation, SnapshotImporter, StoreSnapshot,
     StoreView, Value,
@@ -159,23 +160,24 @@ impl Store {
         self.open_writer(key.first().copied().unwrap_or(0)).delete(key);
     }
 
-    /// Lets `write` change the keys that start with `prefix`, on another thread if `estimated_cost` is
-    /// high, while `work` makes other changes. `work` must neither use those keys nor freeze the store.
-    pub fn write_table_beside<T>(
+    /// Writes `entries`, whose keys start with `prefix` and ascend strictly, on another thread if
+    /// `estimated_cost` is high, while `work` makes other changes. `work` must neither use such keys nor
+    /// freeze the store.
+    pub(crate) fn write_run_beside<T>(
         &mut self,
         prefix: u8,
-        write: impl FnOnce(&mut TableWriter) + Send,
+        entries: impl Iterator<Item = RunEntry> + Send,
         estimated_cost: Duration,
         work: impl FnOnce(&mut Self) -> T,
     ) -> T {
         let mut overlay = std::mem::take(self.overlay.open_table(prefix));
-        let (initial_bytes, mut final_bytes) = (self.unflushed_bytes, self.unflushed_bytes);
-        let mut writer =
-            TableWriter { prefix, overlay: &mut overlay, unflushed_bytes: &mut final_bytes };
-        let (output, ()) = join_computations(estimated_cost, || work(self), || write(&mut writer));
+        let runs = overlay.open_runs();
+        let initial_bytes = runs.count_bytes();
+        let (output, ()) =
+            join_computations(estimated_cost, || work(self), || runs.push_run(entries.collect()));
+        self.unflushed_bytes = self.unflushed_bytes + runs.count_bytes() - initial_bytes;
         let placeholder = std::mem::replace(self.overlay.open_table(prefix), overlay);
         assert!(placeholder.is_empty(), "work wrote a key with prefix {prefix}");
-        self.unflushed_bytes = self.unflushed_bytes + final_bytes - initial_bytes;
         output
     }
 
@@ -315,7 +317,7 @@ impl Store {
         self.get_flushed_snapshot().begin_import()
     }
 
-    pub(crate) fn open_writer(&mut self, prefix: u8) -> TableWriter<'_> {
+    fn open_writer(&mut self, prefix: u8) -> TableWriter<'_> {
         let overlay = self.overlay.open_table(prefix);
         TableWriter { prefix, overlay, unflushed_bytes: &mut self.unflushed_bytes }
     }
@@ -375,7 +377,7 @@ impl FlushJob {
             |ids| generation.id_files.lock().write_changes(&ids, generation.get_tracker());
         let manifest = frozen_ids.map(write_runs).transpose()?.map(Value::from);
         let rows = frozen.iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending);
-        let rows = rows.map(|(key, value)| (&key[..], value.as_ref()));
+        let rows = rows.map(|(key, value)| (key, value.as_ref()));
         let manifest_row = manifest.iter().map(|value| (MANIFEST_KEY, Some(value)));
         generation.write_batch(&mut rows.merge(manifest_row))?;
         drop(frozen);

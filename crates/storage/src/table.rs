@@ -1,12 +1,14 @@
 //! [`Table`]: typed access to the keys of a store that start with one byte.
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Address, ChainId, Hash, Height, Position, TokenId, TransferId, decode};
 
 use crate::error::Result;
-use crate::{Store, StoreView, TableWriter};
+use crate::sorted_runs::RunEntry;
+use crate::{Store, StoreView};
 
 pub fn decode_value<V: BorshDeserialize>(bytes: &[u8]) -> V {
     decode(bytes).expect("a checksummed value has the format in which it was stored")
@@ -15,11 +17,17 @@ pub fn decode_value<V: BorshDeserialize>(bytes: &[u8]) -> V {
 /// The keys that start with one byte, with Borsh values.
 pub struct Table<K, V> {
     pub prefix: u8,
-    types: PhantomData<(K, V)>,
+    types: PhantomData<fn(K, V)>,
 }
 
 /// Room for the longest key, and for every value on the hot path, without an allocation.
 pub type KeyBuffer = smallvec::SmallVec<[u8; 48]>;
+
+fn encode_value(value: &impl BorshSerialize) -> KeyBuffer {
+    let mut bytes = KeyBuffer::new();
+    value.serialize(&mut bytes).expect("a value can be encoded in memory");
+    bytes
+}
 
 impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     pub const fn new(prefix: u8) -> Self {
@@ -50,15 +58,25 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     }
 
     pub fn put(&self, store: &mut Store, key: &K, value: &V) {
-        self.write_row(&mut store.open_writer(self.prefix), key, Some(value));
+        store.put(&self.build_key(key), &encode_value(value));
     }
 
-    /// `writer` is of this table. A `value` of `None` deletes the row.
-    pub fn write_row(&self, writer: &mut TableWriter, key: &K, value: Option<&V>) {
-        let Some(value) = value else { return writer.delete(&self.build_key(key)) };
-        let mut bytes = KeyBuffer::new();
-        value.serialize(&mut bytes).expect("a value can be encoded in memory");
-        writer.put(&self.build_key(key), &bytes);
+    /// Writes `rows`, on another thread if `estimated_cost` is high, while `work` makes other changes.
+    /// `work` must neither use this table nor freeze the store.
+    ///
+    /// The keys ascend strictly and have at most 30 bytes, and a value of `None` deletes its row. A table
+    /// that is written this way is written in no other.
+    pub fn write_sorted_beside<T>(
+        &self,
+        store: &mut Store,
+        rows: impl Iterator<Item = (K, Option<V>)> + Send,
+        estimated_cost: Duration,
+        work: impl FnOnce(&mut Store) -> T,
+    ) -> T {
+        let entries = rows.map(|(key, value)| {
+            RunEntry::new(&self.build_key(&key), value.as_ref().map(encode_value).as_deref())
+        });
+        store.write_run_beside(self.prefix, entries, estimated_cost, work)
     }
 
     pub fn delete(&self, store: &mut Store, key: &K) {

@@ -57,7 +57,9 @@ impl StoreView {
         }
         let range = (Bound::Included(start), Bound::Excluded(end_exclusive));
         let [overlay, frozen] = [&self.overlay, &self.frozen].map(|overlay| {
-            overlay.iterate_range(range, direction).map(|(key, value)| (key.clone(), value.clone()))
+            overlay
+                .iterate_range(range, direction)
+                .map(|(key, value)| (Key::from_slice(key), value.clone()))
         });
         let result =
             self.flushed.tables.iterate_range(range, direction).process_results(|flushed| {

@@ -1,0 +1,114 @@
+//! Unflushed writes of a table that changes in sorted batches, such as balances.
+//!
+//! A batch stays a sorted array, and arrays are merged sequentially. That avoids the cache misses of one
+//! B-tree insertion for each row. See `journal/balance-runs.md`.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use crate::Value;
+use crate::tables::KeyRange;
+
+pub const MAX_RUN_KEY_BYTES: usize = 31;
+
+#[derive(Clone)]
+pub(crate) struct RunEntry {
+    /// The key, zeros, and the key's length. So these sort as the keys do.
+    padded_key: [u8; MAX_RUN_KEY_BYTES + 1],
+    /// `None` is a deletion.
+    pub value: Option<Value>,
+}
+
+impl RunEntry {
+    #[inline]
+    pub fn new(key: &[u8], value: Option<&[u8]>) -> Self {
+        let length = key.len();
+        assert!(length <= MAX_RUN_KEY_BYTES, "key length {length} exceeds {MAX_RUN_KEY_BYTES}");
+        let mut padded_key = [0; _];
+        padded_key[..length].copy_from_slice(key);
+        padded_key[MAX_RUN_KEY_BYTES] = length as u8;
+        Self { padded_key, value: value.map(Value::new) }
+    }
+
+    pub fn get_key(&self) -> &[u8] {
+        &self.padded_key[..self.padded_key[MAX_RUN_KEY_BYTES].into()]
+    }
+
+    #[inline(always)]
+    fn get_sort_key(&self) -> (u128, u128) {
+        let (halves, _) = self.padded_key.as_chunks();
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+}
+
+/// A clone copies no entry and never changes.
+#[derive(Clone, Default)]
+pub(crate) struct SortedRuns {
+    /// Oldest first. Each is over twice the next, so there are few, and merges are amortized.
+    runs: Vec<Arc<Vec<RunEntry>>>,
+}
+
+impl SortedRuns {
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Returns their memory, apart from values that are too long to be stored inline.
+    pub fn count_bytes(&self) -> usize {
+        self.runs.iter().map(|run| run.len() * size_of::<RunEntry>()).sum()
+    }
+
+    /// The keys of `run` ascend strictly.
+    pub fn push_run(&mut self, mut run: Vec<RunEntry>) {
+        let is_sorted = run.is_sorted_by(|left, right| left.get_sort_key() < right.get_sort_key());
+        assert!(is_sorted, "the keys of a run do not ascend strictly");
+        if run.is_empty() {
+            return;
+        }
+        while let Some(older) = self.runs.pop_if(|older| older.len() <= 2 * run.len()) {
+            run = merge_runs(&older, &run);
+        }
+        self.runs.push(Arc::new(run));
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
+        let key =
+            (key.len() <= MAX_RUN_KEY_BYTES).then(|| RunEntry::new(key, None))?.get_sort_key();
+        self.runs.iter().rev().find_map(|run| {
+            Some(&run[run.binary_search_by_key(&key, RunEntry::get_sort_key).ok()?].value)
+        })
+    }
+
+    /// Yields each run's entries in `range`, the newest run first.
+    pub fn select_range(&self, range: KeyRange<'_>) -> impl Iterator<Item = &[RunEntry]> {
+        self.runs.iter().rev().map(move |run| {
+            let start = run.partition_point(|entry| match range.0 {
+                Bound::Included(key) => entry.get_key() < key,
+                Bound::Excluded(key) => entry.get_key() <= key,
+                Bound::Unbounded => false,
+            });
+            let length = run[start..].partition_point(|entry| match range.1 {
+                Bound::Included(key) => entry.get_key() <= key,
+                Bound::Excluded(key) => entry.get_key() < key,
+                Bound::Unbounded => true,
+            });
+            &run[start..][..length]
+        })
+    }
+}
+
+/// Where both have a key, `newer` wins.
+fn merge_runs(older: &[RunEntry], newer: &[RunEntry]) -> Vec<RunEntry> {
+    let mut merged = Vec::with_capacity(older.len() + newer.len());
+    let (mut older_index, mut newer_index) = (0, 0);
+    while let (Some(old), Some(new)) = (older.get(older_index), newer.get(newer_index)) {
+        let (old_key, new_key) = (old.get_sort_key(), new.get_sort_key());
+        // The keys are hashes, so a branch would be mispredicted half of the time.
+        merged.push(std::hint::select_unpredictable(old_key < new_key, old, new).clone());
+        older_index += usize::from(old_key <= new_key);
+        newer_index += usize::from(new_key <= old_key);
+    }
+    merged.extend_from_slice(&older[older_index..]);
+    merged.extend_from_slice(&newer[newer_index..]);
+    merged
+}
