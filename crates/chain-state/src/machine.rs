@@ -28,6 +28,10 @@ use super::{Command, DraftLedger, Epoch, PreparedEpochs, RunId, SequencerRun, Wa
 /// A Merkle map with more nodes than this in memory drops its idle ones at the next flush. A node
 /// takes about 150 bytes, and each unclaimed exit adds two to the nullifier set on every replica.
 const MAX_LOADED_MAP_NODES: usize = 1 << 10;
+/// The balance tree has a node for each token and about as many branches, and a busy chain soon visits
+/// each again. So its limit grows by about one path for each item since the last flush, up to 40 MB.
+const BALANCE_NODES_PER_ITEM: usize = 16;
+const MAX_LOADED_BALANCE_NODES: usize = 1 << 18;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 /// The time to index, hash and encode one operation.
 pub(super) const OPERATION_COST: Duration = Duration::from_micros(3);
@@ -44,6 +48,8 @@ pub struct ChainMachine {
     delivery_cursors: BTreeMap<ChainId, Position>,
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
+    /// The operations and credits since the last flush. It affects only memory.
+    unflushed_item_count: usize,
     compactor: Compactor,
     wallet_index: Arc<WalletIndex>,
     /// Saves each new operation a look-up, on a chain that release 0.1.0 never ran.
@@ -83,6 +89,7 @@ impl ChainMachine {
                 tables::POLICY.get(store, &()).unwrap_or_default(),
             )),
             wallet_index: Arc::new(WalletIndex::load(store)),
+            unflushed_item_count: 0,
             compactor: Compactor::default(),
             has_table_operations: has_table_operations(store),
         })
@@ -109,6 +116,7 @@ impl ChainMachine {
             unstored_epochs: VecDeque::new(),
             policy: watch::Sender::default(),
             wallet_index: Arc::new(WalletIndex::load(store)),
+            unflushed_item_count: 0,
             compactor: Compactor::default(),
             has_table_operations: false,
         };
@@ -270,8 +278,12 @@ impl StateMachine for ChainMachine {
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {
-        for map in self.state.get_maps() {
-            map.store_changes(MAX_LOADED_MAP_NODES, |hash, node| match node {
+        let balance_limit = (BALANCE_NODES_PER_ITEM
+            * std::mem::take(&mut self.unflushed_item_count))
+        .clamp(MAX_LOADED_MAP_NODES, MAX_LOADED_BALANCE_NODES);
+        let limits = [balance_limit, MAX_LOADED_MAP_NODES, MAX_LOADED_MAP_NODES];
+        for (map, max_loaded_nodes) in self.state.get_maps().into_iter().zip(limits) {
+            map.store_changes(max_loaded_nodes, |hash, node| match node {
                 Some(node) => tables::MAP_NODES.put(store, hash, node),
                 None => tables::MAP_NODES.delete(store, hash),
             });
@@ -288,5 +300,26 @@ impl StateMachine for ChainMachine {
             delivery_cursors: self.delivery_cursors.clone(),
         };
         tables::SNAPSHOT.put(store, &(), &snapshot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestChain;
+
+    #[test]
+    fn a_busy_chain_keeps_its_balance_tree_in_memory_and_an_idle_one_drops_it() {
+        let mut chain = TestChain::new();
+        // Each count creates that many tokens, of three entries each, and has five times as many items.
+        let loaded_counts = [300, 100, 100, 0].map(|count| {
+            chain.apply_epoch(count);
+            chain.machine.prepare_flush(&mut chain.store);
+            chain.machine.state.get_maps()[0].list_loaded_entries().len()
+        });
+        assert!(
+            loaded_counts[..3].iter().zip([900, 1_200, 1_500]).all(|(count, min)| *count >= min)
+        );
+        assert_eq!(loaded_counts[3], 0);
     }
 }

@@ -153,6 +153,7 @@ impl ChainMachine {
         let sources = content.claims.iter().flat_map(|claims| &claims.sources);
         let item_count = summary.keys.len() + sources.map(|it| it.exits.len()).sum::<usize>();
         report_epoch_size(item_count);
+        self.unflushed_item_count += item_count;
         let cost = OPERATION_COST * item_count as u32;
         let time = (self.get_header().height.next(), content.timestamp_ms);
         let epoch = index_operations_beside(store, &summary.keys, time, |store| {
