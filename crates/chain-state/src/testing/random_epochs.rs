@@ -129,20 +129,33 @@ impl TestChain {
     pub fn seal_random_epoch(&mut self, seed: u64, count: usize, skips_block: bool) -> SealedEpoch {
         let generator = &mut Generator { seed, draw_count: 0, is_plain: seed.is_multiple_of(2) };
         let bundles = [1, 2].map(|source| self.draw_bundles(generator, source, count / 2)).concat();
-        let input = self.network.build_input(0, bundles, Vec::new());
-        let epoch = self.complete_epoch(input, self.draw_operations(generator, count));
-        let mut entry = self.machine.build_entry(&self.store, epoch);
-        entry.delivery_cursors.push((ChainId(1), Position(seed)));
+        let operations = self.draw_operations(generator, count);
+        let mut sealed =
+            SealedEpoch { run: RunId(seed), ..self.seal_epoch(bundles, operations, skips_block) };
+        sealed.entry.delivery_cursors.push((ChainId(1), Position(seed)));
         let (key, code) =
             ((derive_wallet(1), generator.draw_transfer_id()), ErrorCode::InsufficientBalance);
-        let recorded = vec![Refusal { key, valid_until_ms: seed, code }];
-        let header = self.machine.get_header();
+        sealed.refusals.recorded.push(Refusal { key, valid_until_ms: seed, code });
+        sealed
+    }
+
+    /// Returns the next epoch without applying it. It lacks the operations that the ledger refuses.
+    pub fn seal_epoch(
+        &mut self,
+        bundles: Vec<ClaimBundle>,
+        operations: Vec<SignedOperation>,
+        skips_block: bool,
+    ) -> SealedEpoch {
+        let epoch =
+            self.complete_epoch(self.network.build_input(0, bundles, Vec::new()), operations);
+        let (entry, header) =
+            (self.machine.build_entry(&self.store, epoch), self.machine.get_header());
         SealedEpoch {
-            run: RunId(seed),
+            run: RunId(0),
             height: header.height.next(),
             stored_height: Height(header.stored_height.0 + entry.inclusions.len() as u64),
             entry,
-            refusals: RefusalChanges { expired: Vec::new(), recorded },
+            refusals: RefusalChanges::default(),
             skips_block,
         }
     }

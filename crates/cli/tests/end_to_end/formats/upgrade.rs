@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use buttonwood_client::{Client, ClientSettings, ErrorCode, Wallet};
 use buttonwood_deployment::{
@@ -158,8 +159,13 @@ async fn restore_from_new_backup(network: &Network) {
     cluster.wait_until_ready().await.unwrap();
 }
 
-/// Replaces the data of `restored_nodes` with their groups' backups before the start.
-async fn start_upgraded_network(release: &Path, restored_nodes: &[NodeId]) -> Network {
+/// Replaces the data of `restored_nodes` with their groups' backups before the start. Kills and starts the
+/// chains' replicas after each of `kill_delays`.
+async fn start_upgraded_network(
+    release: &Path,
+    restored_nodes: &[NodeId],
+    kill_delays: &[Duration],
+) -> Network {
     let (directory, deployment, ports) = unpack_network(release);
     let root = directory.path();
     for &node in restored_nodes {
@@ -174,6 +180,13 @@ async fn start_upgraded_network(release: &Path, restored_nodes: &[NodeId]) -> Ne
     }
     let cluster = LocalCluster::new(deployment, ports, ClusterOptions::new(EXECUTABLE)).unwrap();
     nodes.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let replicas = Vec::from_iter((0..2).flat_map(|it| list_replicas(GroupId::Chain(ChainId(it)))));
+    for delay in kill_delays {
+        tokio::time::sleep(*delay).await;
+        cluster.check_nodes().unwrap();
+        cluster.kill_nodes(&replicas).unwrap();
+        replicas.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    }
     let resumed = run(root, &format!("{OPERATOR} resume-chain 1"));
     cluster.check_nodes().unwrap();
     resumed.expect_text();
@@ -184,8 +197,8 @@ async fn start_upgraded_network(release: &Path, restored_nodes: &[NodeId]) -> Ne
     Network { cluster, client, alice, bob, directory }
 }
 
-async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
-    let network = start_upgraded_network(release, restored_nodes).await;
+async fn check_upgrade(release: &Path, restored_nodes: &[NodeId], kill_delays: &[Duration]) {
+    let network = start_upgraded_network(release, restored_nodes, kill_delays).await;
     let expected_path = network.directory.path().join(EXPECTED_FILE);
     let expected: Value = serde_json::from_slice(&fs::read(expected_path).unwrap()).unwrap();
     let [debited, credited, unclaimed] = ["debited", "credited", "unclaimed"]
@@ -215,7 +228,16 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId]) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn released_data_directories_open_whole_and_keep_settling() {
     for release in list_releases() {
-        check_upgrade(&release, &[]).await;
+        check_upgrade(&release, &[], &[]).await;
+    }
+}
+
+/// The delays double from 1 ms, which is before a replica opens its files, to 4 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn released_data_directories_survive_kills_throughout_their_first_start() {
+    let kill_delays = Vec::from_iter((0..13).map(|exponent| Duration::from_millis(1 << exponent)));
+    for release in list_releases() {
+        check_upgrade(&release, &[], &kill_delays).await;
     }
 }
 
@@ -224,7 +246,7 @@ async fn released_backups_restore_a_whole_chain_and_an_aggregator_replica() {
     let aggregator = list_replicas(GroupId::Aggregator).take(1);
     let nodes = Vec::from_iter(list_replicas(GroupId::Chain(ChainId(1))).chain(aggregator));
     for release in list_releases() {
-        check_upgrade(&release, &nodes).await;
+        check_upgrade(&release, &nodes, &[]).await;
     }
 }
 
@@ -260,7 +282,8 @@ async fn known_issue_r24_a_refusal_of_the_first_release_outlasts_the_upgrade() {
         8f0105ad00000000000000003b0500000000000000000000000000000045ace7e3f58d7e65dc06f4ad215d\
         e98a62ad10718cab90ab4278052b815e68cb8b29a2be749209b7df4cee691a2257c8a9d72aad409a3434d6\
         ca1f363bcf3c03";
-    let network = start_upgraded_network(&get_repository_root().join("fixtures/0.1.0"), &[]).await;
+    let network =
+        start_upgraded_network(&get_repository_root().join("fixtures/0.1.0"), &[], &[]).await;
     claim_old_exits(&network);
     let operation = decode(&hex::decode(REFUSED_OPERATION).unwrap()).unwrap();
     let result = network.client.submit(operation).await;
