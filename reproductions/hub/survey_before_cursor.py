@@ -1,6 +1,6 @@
-"""MON-3: `status` is healthy while an exit before its destination's cursor is allowed, but not credited.
+"""MON-3: `status` is healthy while an exit before a credited one is allowed, but not credited.
 
-Chain 1 holds an exit that is below its minimum, and credits a later one. No relayer can then connect to chain 0, and the
+Chain 1 holds an exit that is below its minimum, and credits a later one. Chain 0 can then reach no relayer, and the
 minimum is removed. With --after-cursor there is no later exit, so the source remembers the held one as filtered.
 With --control, an accepted exit is sent during the partition too.
 """
@@ -25,7 +25,7 @@ def test_survey(network):
     expected_balance = 500 * amounts.count(500)
     require(lambda: network.get_balance(1, recipient, "0:0") == expected_balance, "the accepted exits are credited")
     network.block_connections(
-        [(relayer, replica) for relayer in network.list_nodes("relayer") for replica in network.list_nodes("chain-0")]
+        [(replica, relayer) for relayer in network.list_nodes("relayer") for replica in network.list_nodes("chain-0")]
     )
     time.sleep(10)  # The rules drop only a client's packets, so its open connections have to time out.
     network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=2base")

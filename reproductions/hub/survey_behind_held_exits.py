@@ -1,6 +1,6 @@
 """MON-3, MON-7: exits that a policy holds hide a later undelivered exit from `status` and its metric.
 
-No relayer can connect to chain 0. It sends chain 1 150 exits below that chain's minimum, one epoch each, and then
+Chain 0 can reach no relayer. It sends chain 1 150 exits below that chain's minimum, one epoch each, and then
 one that chain 1 accepts. With --control, it sends only the last.
 """
 
@@ -18,7 +18,7 @@ def test_survey(network):
     recipient = format_address(os.urandom(20))
     network.run_checked("policy", "set", "--chain", 1, "--key", network.key_file, "--minimum", "DEV0=2base")
     network.block_connections(
-        [(relayer, replica) for relayer in network.list_nodes("relayer") for replica in network.list_nodes("chain-0")]
+        [(replica, relayer) for relayer in network.list_nodes("relayer") for replica in network.list_nodes("chain-0")]
     )
     time.sleep(10)  # The rules drop only a client's packets, so its open connections have to time out.
     for amount in [1] * (0 if IS_CONTROL else 150) + [500]:

@@ -1,6 +1,7 @@
 //! The Raft entries of a chain: an epoch, or a change of its claim policy.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_delivery::DeliveryProgress;
 use buttonwood_protocol::{
     ChainId, CheckpointClaims, CheckpointInclusion, Hash, Height, Position, RegistryVersion,
     SignedOperation, VersionedPolicy, encode,
@@ -42,6 +43,7 @@ pub enum Command {
     RecordLoss(RegistryVersion),
     /// An epoch as a [`super::RowEntry`].
     Rows(Bytes),
+    SetDeliveryProgress(DeliveryProgress),
 }
 
 impl Command {

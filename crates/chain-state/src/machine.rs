@@ -204,7 +204,10 @@ impl StateMachine for ChainMachine {
         Command::borrow_rows(command).is_some()
             || !matches!(
                 Command::decompress(command),
-                Command::SetPolicy(_) | Command::Migrate(_) | Command::RecordLoss(_)
+                Command::SetPolicy(_)
+                    | Command::Migrate(_)
+                    | Command::RecordLoss(_)
+                    | Command::SetDeliveryProgress(_)
             )
     }
 
@@ -229,6 +232,10 @@ impl StateMachine for ChainMachine {
             }
             Command::RecordLoss(version) => {
                 tables::LOSS_VERSION.put(store, &(), &version);
+                None
+            }
+            Command::SetDeliveryProgress(progress) => {
+                tables::DELIVERY_PROGRESS.put(store, &(), &progress);
                 None
             }
             Command::Abandon(abandonment) => {

@@ -1,6 +1,7 @@
 //! The layout of a chain's store: each table's key and value, and the look-ups on it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_delivery::DeliveryProgress;
 use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
     Address, Amount, ChainId, Exit, Hash, Height, Position, RegistryVersion, TokenId, TokenSupply,
@@ -65,6 +66,8 @@ pub const EXPIRED_REFUSALS: Table<u32, Refusal> = Table::new(22);
 pub const SEAL_TIMES: Table<Height, u64> = Table::new(23);
 /// The registry version of the last loss whose epochs the chain has discarded. Release 0.2.0 wrote none.
 pub const LOSS_VERSION: Table<(), RegistryVersion> = Table::new(24);
+/// Absent until a sequencer has stored which exits their destinations have acknowledged.
+pub const DELIVERY_PROGRESS: Table<(), DeliveryProgress> = Table::new(25);
 /// The run of the last sealed epoch, and its header hash.
 pub const LAST_RUN: Table<(), (RunId, Hash)> = Table::new(19);
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use buttonwood_delivery::Publisher;
 use buttonwood_messages::ApiError;
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainId, CheckpointCache, Height, WalletVerifier};
@@ -27,7 +26,6 @@ pub struct Chain {
     pub replica: Replica<ChainMachine>,
     pub keys: Keyring,
     pub settings: ChainSettings,
-    pub publisher: Publisher,
     pub checkpoint_cache: CheckpointCache,
     pub wallet_verifier: WalletVerifier,
     pub retirement_cache: RetirementCache,

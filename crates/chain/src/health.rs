@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_delivery::{ClaimSink, MAX_RELAYER_OUTAGE};
 use buttonwood_messages::health::{DeliveryReport, FindGapStart, MAX_HEALTHY_LAG_MS};
-use buttonwood_protocol::{ChainId, Gap, Position};
+use buttonwood_protocol::{Gap, Position};
 
 use crate::EpochCadence;
 use crate::chain::Chain;
@@ -44,25 +44,11 @@ pub fn check_sequencer_readiness(chain: &Chain) -> Result<(), String> {
 }
 
 pub async fn build_delivery_report(sequencer: &Sequencer) -> DeliveryReport {
-    let (chain, current) = (&sequencer.chain, sequencer.get_policy());
-    let cursors = sequencer.get_cursors().await;
-    let sources = (0..chain.context.registry.get().get_chain_count()).map(ChainId);
-    let cursors = sources.map(|source| match current.policy.blocked_sources.contains(&source) {
-        true => Gap::OPEN_END,
-        false => cursors.get(&source).copied().unwrap_or_default(),
-    });
-    let (exit_ends, held_ranges) = chain.publisher.list_exit_ends();
-    let mut unscanned_positions =
-        chain.metrics.delivery.list_full_scans(Duration::from_millis(MAX_HEALTHY_LAG_MS));
-    unscanned_positions.retain(|(source, _)| !current.policy.blocked_sources.contains(source));
+    let (chain, monitor) = (&sequencer.chain, &sequencer.chain.metrics.delivery);
     DeliveryReport {
-        cursors: cursors.collect(),
-        policy_version: current.version,
-        lacks_relayer: chain.metrics.delivery.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE),
+        lacks_relayer: monitor.get_relayer_outage() > Some(MAX_RELAYER_OUTAGE),
         is_object_store_failing: chain.replica.get_status().cold.problem.is_some(),
-        exit_ends,
-        held_ranges,
-        unscanned_positions,
+        late_pairs: monitor.list_late_pairs(),
     }
 }
 
@@ -70,6 +56,6 @@ pub async fn find_gap_start(
     sequencer: &Sequencer,
     FindGapStart { source, from }: FindGapStart,
 ) -> Position {
-    let gaps = sequencer.list_gaps(source, from.min(Position(Gap::OPEN_END.0 - 1)), 1).await;
-    gaps.first().expect("every source has an open-ended gap").start
+    let from = from.min(Position(Gap::OPEN_END.0 - 1));
+    sequencer.read_gaps(|find_gap| find_gap(source, from).start).await.0
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use buttonwood_delivery::Publisher;
 use buttonwood_messages::aggregator::GetChain;
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{ChainGenesis, ChainId, Height, NodeId};
@@ -12,7 +11,6 @@ use tokio::sync::watch;
 
 use crate::chain::Chain;
 use crate::disk_guard::run_disk_guard;
-use crate::handle::get_leader;
 use crate::leader_check::SequencerCheck;
 use crate::leadership::{Phase, follow_leadership};
 use crate::metrics::ChainMetrics;
@@ -56,10 +54,7 @@ pub async fn start(
     let replica =
         Replica::start(&context.endpoint, directory, settings.replication.clone(), load_machine)
             .await?;
-    let role = replica.watch_role();
     let metrics = ChainMetrics::default();
-    let publisher =
-        Publisher::start(&context, metrics.delivery.clone(), move || get_leader(&role.borrow()));
     let (checkpoint_cache, retirement_cache, progress) = Default::default();
     let chain = Chain {
         id,
@@ -67,7 +62,6 @@ pub async fn start(
         replica,
         keys: chain_keys,
         settings,
-        publisher,
         checkpoint_cache,
         retirement_cache,
         wallet_verifier: Default::default(),

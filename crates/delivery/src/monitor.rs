@@ -1,19 +1,22 @@
-//! What a replica knows about its own deliveries: whether it has a relayer, and how long the
-//! transfers that it credits have spent in each stage.
+//! What a replica knows about its own deliveries: whether it has a relayer, which exits are late, and
+//! how long the transfers that it credits have spent in each stage.
 //!
 //! No two machines' clocks are compared. The source reports its own durations, and the time from its
 //! certificate to the destination's is the difference of two checkpoint times.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use buttonwood_messages::health::LatePair;
 use buttonwood_metrics::{DurationHistogram, Scrape, build_label};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, ChainId, Height, Position};
+use buttonwood_protocol::{Certificate, ClaimBundle, Height};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::wire::{Delivery, SourceDurations};
+use crate::wire::SourceDurations;
+use crate::{CertifiedExits, MAX_RELAYER_OUTAGE};
 
 const STAGES: [&str; 5] = [
     "source_commit",
@@ -32,12 +35,17 @@ const TOTAL_BOUNDS_MS: [u32; 26] = [
 pub struct DeliveryMonitor {
     /// The latest epochs that this replica has committed, by ascending height.
     epochs: Mutex<VecDeque<EpochTimes>>,
-    /// Since when the running subscriber has had no relayer.
-    relayer_lost_at: Mutex<Option<Instant>>,
-    /// The source, first unexamined position and starting time of the subscriber's full scans.
-    full_scans: Mutex<Vec<(ChainId, Position, Instant)>>,
+    /// Since when the running sequencer has had no relayer, and whether that was logged.
+    relayer_outage: Mutex<Option<(Instant, bool)>>,
+    publisher: Mutex<Option<Weak<dyn PublisherStatus>>>,
     total_time: DurationHistogram,
     stage_times: [DurationHistogram; STAGES.len()],
+}
+
+pub(crate) trait PublisherStatus: Send + Sync {
+    fn list_late_pairs(&self) -> Vec<LatePair>;
+    fn count_pairs(&self) -> usize;
+    fn count_connected_relayers(&self) -> usize;
 }
 
 struct EpochTimes {
@@ -58,9 +66,9 @@ pub(crate) struct BundleTimes {
 }
 
 impl BundleTimes {
-    pub fn new(delivery: &Delivery, received_at: Instant) -> Self {
-        let checkpoint_time_ms = delivery.bundle.inclusion.get_checkpoint().time_ms;
-        Self { source_durations: delivery.source_durations, checkpoint_time_ms, received_at }
+    pub fn new(bundle: &ClaimBundle, source_durations: SourceDurations) -> Self {
+        let checkpoint_time_ms = bundle.inclusion.get_checkpoint().time_ms;
+        Self { source_durations, checkpoint_time_ms, received_at: Instant::now() }
     }
 }
 
@@ -68,8 +76,8 @@ impl Default for DeliveryMonitor {
     fn default() -> Self {
         Self {
             epochs: Mutex::default(),
-            relayer_lost_at: Mutex::default(),
-            full_scans: Mutex::default(),
+            relayer_outage: Mutex::default(),
+            publisher: Mutex::default(),
             total_time: DurationHistogram::new(&TOTAL_BOUNDS_MS),
             stage_times: STAGES.map(|_| DurationHistogram::new(&STAGE_BOUNDS_MS)),
         }
@@ -129,20 +137,39 @@ impl DeliveryMonitor {
         })
     }
 
-    /// Returns for how long the subscriber has had no relayer. Meaningful only while one runs.
+    /// Returns for how long the sequencer has had no relayer. Meaningful only while one runs.
     pub fn get_relayer_outage(&self) -> Option<Duration> {
-        self.relayer_lost_at.lock().map(|time| time.elapsed())
+        self.relayer_outage.lock().map(|(time, _)| time.elapsed())
     }
 
-    /// Returns the source and first unexamined position of each full scan that has lasted `min_age`.
-    pub fn list_full_scans(&self, min_age: Duration) -> Vec<(ChainId, Position)> {
-        let scans = self.full_scans.lock();
-        let scans = scans.iter().filter(|(.., started_at)| started_at.elapsed() >= min_age);
-        scans.map(|&(source, position, _)| (source, position)).collect()
+    /// Returns true once in each outage that exceeds [`MAX_RELAYER_OUTAGE`].
+    pub(crate) fn take_outage_warning(&self) -> bool {
+        self.relayer_outage.lock().as_mut().is_some_and(|(time, is_logged)| {
+            time.elapsed() > MAX_RELAYER_OUTAGE && !std::mem::replace(is_logged, true)
+        })
     }
 
-    pub(crate) fn set_full_scans(&self, scans: Vec<(ChainId, Position, Instant)>) {
-        *self.full_scans.lock() = scans;
+    /// Returns the destinations whose exits have waited for a few seconds.
+    pub fn list_late_pairs(&self) -> Vec<LatePair> {
+        self.get_publisher().map(|publisher| publisher.list_late_pairs()).unwrap_or_default()
+    }
+
+    /// Counts the destinations with unacknowledged or held exits.
+    pub fn count_open_pairs(&self) -> usize {
+        self.get_publisher().map_or(0, |publisher| publisher.count_pairs())
+    }
+
+    /// Returns 0 unless this replica is the sequencer.
+    pub fn count_connected_relayers(&self) -> usize {
+        self.get_publisher().map_or(0, |publisher| publisher.count_connected_relayers())
+    }
+
+    fn get_publisher(&self) -> Option<Arc<dyn PublisherStatus>> {
+        self.publisher.lock().as_ref()?.upgrade()
+    }
+
+    pub(crate) fn set_publisher(&self, publisher: Arc<dyn PublisherStatus>) {
+        *self.publisher.lock() = Some(Arc::downgrade(&publisher));
     }
 
     pub fn collect_metrics(&self, scrape: &mut Scrape) {
@@ -150,6 +177,8 @@ impl DeliveryMonitor {
         if self.epochs.lock().is_empty() {
             return;
         }
+        let help = "Destinations with unacknowledged or held exits of this chain";
+        scrape.add_gauge("buttonwood_delivery_open_pairs", help, self.count_open_pairs() as f64);
         let help =
             "Time from a withdrawal's arrival at its source to the certificate of its credit";
         scrape.add_histogram("buttonwood_transfer_settlement_seconds", help, &self.total_time);
@@ -158,7 +187,8 @@ impl DeliveryMonitor {
         scrape.add_histograms("buttonwood_transfer_stage_seconds", "That time by stage", stages);
     }
 
-    pub(crate) fn get_source_durations(&self, height: Height) -> SourceDurations {
+    pub(crate) fn get_source_durations(&self, certified: &CertifiedExits) -> SourceDurations {
+        let height = certified.certificate.header.height;
         self.modify_epoch(height, |epoch| epoch.source_durations).unwrap_or_default()
     }
 
@@ -169,7 +199,7 @@ impl DeliveryMonitor {
     }
 
     pub(crate) fn set_relayer_lost_at(&self, time: Option<Instant>) {
-        *self.relayer_lost_at.lock() = time;
+        *self.relayer_outage.lock() = time.map(|time| (time, false));
     }
 
     fn modify_epoch<R>(

@@ -1,12 +1,11 @@
 //! What delivery needs from a chain's sequencer, as a source and as a destination.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, Gap, Position};
+use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, Gap, Height, Position, Registry};
 
-use crate::ExitLog;
+use crate::{ExitLog, FilterId};
 
 /// A certified epoch of the source.
 #[derive(Clone, Debug)]
@@ -15,32 +14,59 @@ pub struct CertifiedExits {
     pub log: ExitLog,
 }
 
-/// A source's certified history.
+/// Identifies the network's last recovery, which is the only event that undoes a certified claim.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Generation(pub u128);
+
+/// What a source stores for its next sequencer. In `generation`, each deliverable exit before `end` is
+/// claimed in a certified epoch, unless one of the lists covers it. So an older value is safe too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeliveryProgress {
+    pub generation: Generation,
+    pub end: Position,
+    /// By destination, the first position that is not acknowledged.
+    pub unacknowledged: Vec<(ChainId, Position)>,
+    pub held: Vec<(ChainId, HeldExits)>,
+}
+
+/// Covers the exits that a destination's filter has refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeldExits {
+    pub range: Gap,
+    pub filter_id: FilterId,
+    /// If the token of one was unlisted, the number of listed tokens at that time.
+    pub listed_token_count: Option<u64>,
+}
+
+/// A source's certified history. An exit is *deliverable* if it is automatic and its epoch is within quota.
 pub trait ExitHistory: Send + Sync + 'static {
-    /// Returns the first certified epoch that is within quota and has an automatic exit to
-    /// `destination` at `gap.start` or later. It may return `None` instead if that exit is after
-    /// `gap`. It covers at least the epochs that were passed to the publisher before the call.
+    /// Returns the first certified epoch with a deliverable exit to `destination` at `gap.start` or
+    /// later. It may return `None` instead if that exit is after `gap`.
     fn find_epoch(
         &self,
         destination: ChainId,
         gap: Gap,
     ) -> impl Future<Output = Option<CertifiedExits>> + Send;
-}
 
-/// Why a destination received a bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum DeliveryPath {
-    /// In position order from its subscription. Committing the bundle advances the source's cursor.
-    Subscription,
-    /// Out of order: in answer to a request for open gaps, or ahead of a subscription's backlog.
-    Rescan,
+    /// Returns the position after the last certified exit, and at least each destination of a deliverable
+    /// exit from `start` up to that position.
+    fn list_destinations(
+        &self,
+        start: Position,
+    ) -> impl Future<Output = (Position, Vec<ChainId>)> + Send;
+
+    /// Returns a value that was stored, or the default.
+    fn load_progress(&self) -> impl Future<Output = DeliveryProgress> + Send;
+
+    /// Returns whether it has stored `progress`.
+    fn store_progress(&self, progress: DeliveryProgress) -> impl Future<Output = bool> + Send;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeliveryOutcome {
     /// Each exit is now in a committed epoch, was claimed before, or is refused by policy.
     Committed { credited_count: usize },
-    /// The proof is wrong, or the bundle is not one that the destination asked for.
+    /// The proof is wrong.
     Invalid,
     /// Not processed, for a reason that passes. The bundle has to be delivered again.
     Dropped,
@@ -48,31 +74,33 @@ pub enum DeliveryOutcome {
 
 /// The claim queue and committed state of a destination.
 pub trait ClaimSink: Send + Sync + 'static {
-    /// Returns the position from which to subscribe to each source. An absent source starts at 0.
-    fn get_cursors(&self) -> impl Future<Output = BTreeMap<ChainId, Position>> + Send;
-
-    /// Returns up to `limit` open gaps of `source` that end after `from`, in ascending order. The
-    /// last gap of a source ends at [`Gap::OPEN_END`].
-    fn list_gaps(
+    /// Passes `read` a function that returns a source's first open gap that ends after a position. Also
+    /// returns the height of the state that it has read.
+    fn read_gaps<T: Send>(
         &self,
-        source: ChainId,
-        from: Position,
-        limit: usize,
-    ) -> impl Future<Output = Vec<Gap>> + Send;
+        read: impl FnOnce(&mut dyn FnMut(ChainId, Position) -> Gap) -> T + Send,
+    ) -> impl Future<Output = (T, Height)> + Send;
 
-    /// Queues an unverified bundle before it returns, behind the earlier ones of its source, and
-    /// calls `report` once later. The queue of each source holds a full credit window.
-    fn submit(
-        &self,
-        bundle: ClaimBundle,
-        path: DeliveryPath,
-        report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
-    );
+    /// Never returns if the epoch that [`Self::read_gaps`] has read at `height` is abandoned.
+    fn wait_for_certificate(&self, height: Height) -> impl Future<Output = ()> + Send;
+
+    /// Queues an unverified bundle, and calls `report` once. The queue of each source holds two credit
+    /// windows.
+    fn submit(&self, bundle: ClaimBundle, report: Box<dyn FnOnce(DeliveryOutcome) + Send>);
 }
 
 /// The credit that one bundle takes from its source's window, beside one for each exit.
 pub const BUNDLE_CREDIT_OVERHEAD: u64 = 8;
-/// The most credit that a destination has outstanding for one source on each path, by default.
+/// The most credit that a source has in flight to one destination, by default.
 pub const CREDIT_WINDOW: u64 = 32_768;
-/// A subscription's window holds one second of its source's quota, up to this.
+/// A window holds one second of its source's quota, up to this.
 pub const MAX_CREDIT_WINDOW: u64 = 8 * CREDIT_WINDOW;
+
+pub fn compute_bundle_credit(exit_count: usize) -> u64 {
+    BUNDLE_CREDIT_OVERHEAD + exit_count as u64
+}
+
+pub fn compute_credit_window(registry: &Registry, source: ChainId) -> u64 {
+    let rate = registry.get_chain(source).map_or(0, |record| record.quota.exits_per_second);
+    u64::from(rate).clamp(CREDIT_WINDOW, MAX_CREDIT_WINDOW)
+}

@@ -1,237 +1,218 @@
-//! The services and messages between destinations, relayers and sources.
+//! The service between sequencers and the *routers*, which are the relayers and the gateways.
 //!
-//! No message names the chain that sends it: that is taken from the authenticated connection.
+//! No request names the chain that sends it: the router takes that from the authenticated connection.
+//! A gateway's word about the sender is trusted. A relayer's is not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_EPOCH_EXITS};
 use buttonwood_protocol::{
-    Amount, ChainId, CheckpointInclusion, ClaimBundle, ClaimPolicy, ClaimedExit, ExitSummary, Hash,
-    MAX_POLICY_ENTRIES, NodeId, Payment, Position, TokenId, measure_encoding,
+    ChainId, CheckpointInclusion, ClaimBundle, ClaimMode, ClaimPolicy, ClaimedExit, ExitSummary,
+    Gap, Hash, MAX_POLICY_ENTRIES, NodeId, decode,
 };
-use buttonwood_transport::{Redirect, Service};
+use buttonwood_transport::Service;
+use bytes::Bytes;
 
-use crate::{DeliveryPath, Subscription};
+use crate::{ExitFilter, FilterId, Generation};
 
 /// A sender adds nothing more to a message that has reached this size.
 pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
-/// Exceeds [`TARGET_MESSAGE_BYTES`] by more than the largest bundle or subscription.
+/// Exceeds [`TARGET_MESSAGE_BYTES`] by more than the largest item.
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
-/// Bounds each of the two collections of an [`ExitFilter`].
-pub const MAX_FILTER_TOKENS: usize = MAX_POLICY_ENTRIES;
+/// An [`EpochContext`] has a path in a checkpoint and one in a retired key's log.
+pub const MAX_CONTEXT_BYTES: usize = 1024 + (32 + 64) * size_of::<Hash>();
+pub const MAX_BODY_BYTES: usize =
+    MAX_BUNDLE_EXITS * (128 + MAX_EPOCH_EXITS.ilog2() as usize * size_of::<Hash>());
+/// Bounds each list of a [`PeerMessage`].
+pub const MAX_MESSAGE_RANGES: usize = 4_096;
 
-/// A relayer charges each destination's requests on each path the bytes that forwarding them takes.
-pub const REQUEST_BYTES_PER_SECOND: u64 = 512 << 10;
-/// Added for each message and each subscription, whose cost is mostly wake-ups and look-ups.
-pub const REQUEST_OVERHEAD_BYTES: usize = 256;
-/// A filter is charged as if this many subscriptions in a message to a source shared it, because
-/// most destinations use the registry's list of tokens.
-const FILTER_SHARING: usize = 16;
+/// A sequencer's one connection to a router, for both of its roles.
+pub struct DeliveryService;
 
-/// A destination's subscriptions at its primary relayer.
-pub struct SubscriptionService;
-
-impl Service for SubscriptionService {
+impl Service for DeliveryService {
     const ID: u8 = 20;
-    const NAME: &str = "subscription";
-    type Request = RelayRequest;
-    type Response = Vec<Delivery>;
+    const NAME: &str = "delivery";
+    type Request = RouterRequest;
+    type Response = RouterMessage;
     const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
     const MAX_CONNECTIONS_PER_PEER: usize = 2;
+    /// Further items wait in the router's fair queue, or in the sequencer's queue for the connection.
     const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    /// A destination sends a [`RelayRequest::Probe`], and leaves a silent relayer once another one answers.
-    /// Closing the connection sooner would discard the bundles of a relayer that is only overloaded.
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(3));
+    /// No delivery waits for it: a source finds a silent relayer by its receipts.
+    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(10));
+    /// Closing the connection discards the bundles of a relayer that is only overloaded.
     const PING_TIMEOUT: Duration = Duration::from_secs(7);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        client.get_chain().is_some() && matches!(server, NodeId::Relayer(_))
+        client.get_chain().is_some() && matches!(server, NodeId::Relayer(_) | NodeId::Gateway(_))
     }
 }
 
-/// One round of a destination's requests for open gaps. They get no further credit, and a source
-/// answers them only from epochs that a subscription should have delivered already.
-pub struct RescanService;
-
-impl Service for RescanService {
-    const ID: u8 = 21;
-    const NAME: &str = "rescan";
-    type Request = RelayRequest;
-    type Response = Vec<Delivery>;
-    const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES;
-    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
-    const MAX_CONNECTIONS_PER_PEER: usize = 2;
-    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    /// Longer than a round, so only the connection of a destination that has stopped is pinged.
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(10));
-
-    fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        SubscriptionService::is_allowed(client, server)
-    }
+/// From a sequencer to a router.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RouterRequest {
+    /// The first request, repeated at each change of the policy. It replaces the chain's earlier connection.
+    Subscribe(Subscription),
+    /// To a relayer, which answers with a receipt. `context` is an encoded [`EpochContext`].
+    Push { context: Bytes, bundles: Vec<PushedBundle> },
+    /// A gateway delays messages to batch them, unless `is_urgent`.
+    Send { is_urgent: bool, messages: Vec<AddressedMessage> },
+    /// Answered by [`RouterItem::Filter`].
+    GetFilter(ChainId),
+    /// The router discards what `source` sends to this chain for that long.
+    Suspend { source: ChainId, duration_ms: u16 },
+    /// Asks the gateways to fetch this chain's delivery report.
+    ReportProblem,
 }
 
-/// Tells a destination how far the sources have examined the rescans of its open [`RescanService`]
-/// connection that have [`Subscription::reports_progress`].
-pub struct RescanProgressService;
-
-impl Service for RescanProgressService {
-    const ID: u8 = 42;
-    const NAME: &str = "rescan-progress";
-    type Request = ();
-    type Response = Vec<RescanProgress>;
-    const MAX_REQUEST_BYTES: usize = 64;
-    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
-    const MAX_CONNECTIONS_PER_PEER: usize = 2;
-    const MAX_IN_FLIGHT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
-
-    fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        SubscriptionService::is_allowed(client, server)
-    }
+/// What a destination accepts, from all sources.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Subscription {
+    pub filter: Arc<ExitFilter>,
+    pub blocked_sources: BTreeSet<ChainId>,
 }
 
-/// Tells a destination the sources to which its primary relayer has no connection, whenever they change.
-pub struct UnreachableSourcesService;
-
-impl Service for UnreachableSourcesService {
-    const ID: u8 = 51;
-    const NAME: &str = "unreachable-sources";
-    type Request = ();
-    type Response = BTreeSet<ChainId>;
-    const MAX_REQUEST_BYTES: usize = 64;
-    const MAX_RESPONSE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    const MAX_CONNECTIONS_PER_PEER: usize = 2;
-    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    /// The subscription's connection detects a silent peer, so this one need not.
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(30));
-    const PING_TIMEOUT: Duration = SubscriptionService::PING_TIMEOUT;
-
-    fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        SubscriptionService::is_allowed(client, server)
-    }
-}
-
-/// A relayer's subscriptions at a source's sequencer.
-pub struct PublisherService;
-
-impl Service for PublisherService {
-    const ID: u8 = 22;
-    const NAME: &str = "publisher";
-    type Request = PublisherRequest;
-    type Response = Publication;
-    const MAX_REQUEST_BYTES: usize = MAX_MESSAGE_BYTES;
-    const MAX_RESPONSE_BYTES: usize = MAX_MESSAGE_BYTES;
-    const MAX_CONNECTIONS_PER_PEER: usize = 2;
-    const SEND_QUEUE_BYTES: usize = TARGET_MESSAGE_BYTES;
-    /// A failover does not wait for it, because the new sequencer announces itself.
-    const KEEPALIVE_INTERVAL: Option<Duration> = Some(Duration::from_secs(3));
-    /// Closing the connection discards its bundles in flight.
-    const PING_TIMEOUT: Duration = Duration::from_secs(4);
-
-    fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        SubscriptionService::is_allowed(server, client)
-    }
-}
-
-/// A new sequencer opens and closes this channel, so that a relayer leaves its silent predecessor.
-pub struct AnnouncementService;
-
-impl Service for AnnouncementService {
-    const ID: u8 = 41;
-    const NAME: &str = "sequencer-announcement";
-    type Request = ();
-    type Response = ();
-    const MAX_REQUEST_BYTES: usize = 64;
-    const MAX_RESPONSE_BYTES: usize = 64;
-    const MAX_CONNECTIONS_PER_PEER: usize = 2;
-
-    fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        SubscriptionService::is_allowed(client, server)
-    }
-}
-
-/// The part of a [`ClaimPolicy`] that a source applies. It needs no registry.
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct ExitFilter {
-    /// `None` accepts every token.
-    pub accepted_tokens: Option<BTreeSet<TokenId>>,
-    pub minimum_amounts: BTreeMap<TokenId, Amount>,
-}
-
-impl ExitFilter {
-    /// With over [`MAX_FILTER_TOKENS`] `listed_tokens` the result may accept more than `policy`, and
-    /// the destination refuses the rest on arrival.
-    pub fn new(policy: &ClaimPolicy, listed_tokens: &BTreeSet<TokenId>) -> Self {
-        let tokens = policy.accepted_tokens.as_ref().unwrap_or(listed_tokens);
-        let minimums = policy.minimum_amounts.iter().take(MAX_FILTER_TOKENS);
-        Self {
-            accepted_tokens: (tokens.len() <= MAX_FILTER_TOKENS).then(|| tokens.clone()),
-            minimum_amounts: minimums.map(|(token, amount)| (*token, *amount)).collect(),
-        }
-    }
-
-    pub fn accepts_payment(&self, payment: &Payment) -> bool {
-        self.accepted_tokens.as_ref().is_none_or(|tokens| tokens.contains(&payment.token))
-            && self.minimum_amounts.get(&payment.token).is_none_or(|least| payment.amount >= *least)
-    }
-
-    /// Returns the bytes that a relayer charges for each subscription, beside its encoding.
-    pub fn compute_subscription_cost(&self) -> usize {
-        REQUEST_OVERHEAD_BYTES + measure_encoding(self) / FILTER_SHARING
+impl Subscription {
+    pub fn new(policy: &ClaimPolicy) -> Self {
+        let filter = Arc::new(ExitFilter::new(policy));
+        Self { filter, blocked_sources: policy.blocked_sources.clone() }
     }
 
     pub fn is_well_formed(&self) -> bool {
-        self.accepted_tokens.as_ref().is_none_or(|tokens| tokens.len() <= MAX_FILTER_TOKENS)
-            && self.minimum_amounts.len() <= MAX_FILTER_TOKENS
+        self.filter.is_well_formed() && self.blocked_sources.len() <= MAX_POLICY_ENTRIES
     }
 }
 
-/// From a destination to a relayer.
+/// A [`Subscription`] with the ids of its filters.
+#[derive(Default)]
+pub struct SourceFilters {
+    blocked_sources: BTreeSet<ChainId>,
+    /// For the other sources, and for the blocked ones.
+    filters: [(FilterId, Arc<ExitFilter>); 2],
+}
+
+impl SourceFilters {
+    pub fn new(Subscription { filter, blocked_sources }: Subscription) -> Self {
+        let filters = [filter, Arc::new(ExitFilter::BLOCKING)].map(|it| (it.compute_id(), it));
+        Self { blocked_sources, filters }
+    }
+
+    pub fn get_filter(&self, source: ChainId) -> &(FilterId, Arc<ExitFilter>) {
+        &self.filters[usize::from(self.is_blocked(source))]
+    }
+
+    pub fn is_blocked(&self, source: ChainId) -> bool {
+        self.blocked_sources.contains(&source)
+    }
+
+    pub fn share_filter(&mut self, cache: &mut crate::FilterCache) {
+        let (id, filter) = &mut self.filters[0];
+        if let Some(shared) = cache.intern_filter(*id, filter) {
+            *filter = shared;
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum RelayRequest {
-    /// Each subscription replaces this connection's earlier one at that source. Another filter
-    /// than the previous one ends all of the earlier subscriptions.
-    Subscribe {
-        filter: Arc<ExitFilter>,
-        subscriptions: Vec<(ChainId, Subscription)>,
+pub struct PushedBundle {
+    pub destination: ChainId,
+    /// Of the filter that the source has applied. The relayer forwards the bundle only if that is current.
+    pub filter_id: FilterId,
+    /// An encoded [`BundleBody`]. Empty if the filter has refused every exit, which only checks `filter_id`.
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AddressedMessage {
+    pub recipient: ChainId,
+    /// Asks for a [`RouterItem::Subscribed`] at the recipient's next subscription, as every bundle does.
+    pub is_watching: bool,
+    pub message: PeerMessage,
+}
+
+/// From a router to a sequencer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RouterMessage {
+    /// How many further pushes the relayer has handled.
+    pub receipt_count: u32,
+    /// Each with the chain that it is from or about.
+    pub items: Vec<(ChainId, RouterItem)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RouterItem {
+    Bundle {
+        context: Bytes,
+        body: Bytes,
     },
-    Credit(Vec<CreditGrant>),
-    /// Answered by a message without bundles.
-    Probe,
+    Message(PeerMessage),
+    /// The router has discarded something for that chain, which has no connection or a full queue.
+    Unreachable,
+    /// That chain has a new sequencer or policy, or a bundle had another filter than this.
+    Subscribed(FilterId),
+    Filter(Arc<ExitFilter>),
 }
 
-/// More credit for a subscription on [`DeliveryPath::Subscription`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CreditGrant {
-    /// The source in a [`RelayRequest`], the destination in a [`PublisherRequest`].
-    pub chain: ChainId,
-    pub subscription_id: u64,
-    pub credit: u64,
-}
-
-/// Says that the bundles of a rescan have held every accepted exit of its gaps before `position`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RescanProgress {
-    /// The destination in a [`Publication`], the source in a relayer's response.
-    pub chain: ChainId,
-    pub subscription_id: u64,
-    pub position: Position,
-    /// What those bundles have left. A receiver that has more has not received them all.
-    pub credit: u64,
-}
-
-/// From a relayer to a destination.
+/// Between a source and a destination. All ranges are of the source's positions.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Delivery {
-    pub subscription_id: u64,
-    /// See [`Subscription::accept_bundle`].
-    pub is_fresh: bool,
+pub enum PeerMessage {
+    /// Asks which parts of these ranges are claimed, the most urgent first.
+    Notice(Vec<Gap>),
+    /// The parts that are neither claimed nor queued, and the destination's filter. It precedes the [`Self::Acknowledgement`].
+    Missing(Vec<Gap>, FilterId),
+    Acknowledgement(Acknowledgement),
+    /// Returns the credit of the bundles in these ranges, through the relayer that carried them.
+    Committed(Vec<Gap>),
+    /// The bundle of this range was invalid or dropped.
+    Rejected(Gap),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub generation: Generation,
+    /// The parts of a notice that are claimed in certified epochs.
+    pub claimed: Vec<Gap>,
+    /// The destination's filter for this source.
+    pub filter_id: FilterId,
+    /// Set if the destination has examined only part of the notice.
+    pub is_truncated: bool,
+}
+
+impl PeerMessage {
+    pub fn get_ranges(&self) -> &[Gap] {
+        match self {
+            Self::Notice(ranges) | Self::Missing(ranges, _) | Self::Committed(ranges) => ranges,
+            Self::Acknowledgement(acknowledgement) => &acknowledgement.claimed,
+            Self::Rejected(range) => std::slice::from_ref(range),
+        }
+    }
+
+    /// The ranges have to be disjoint, so that a message's cost follows its size.
+    pub fn is_well_formed(&self) -> bool {
+        let mut ranges = self.get_ranges().to_vec();
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.len() <= MAX_MESSAGE_RANGES
+            && ranges.iter().all(|range| range.start < range.end)
+            && ranges.windows(2).all(|pair| pair[0].end <= pair[1].start)
+    }
+}
+
+/// What the bundles of one certified epoch share.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochContext {
+    pub source: ExitSummary,
+    pub inclusion: CheckpointInclusion,
     pub source_durations: SourceDurations,
-    pub bundle: ClaimBundle,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BundleBody {
+    pub exits: Vec<ClaimedExit>,
+    pub exit_proof: Vec<Hash>,
 }
 
 /// How long an epoch's oldest operation took at its source. Unverified, and used only in metrics.
@@ -241,52 +222,24 @@ pub struct SourceDurations {
     pub certification_ms: u16,
 }
 
-/// From a relayer to a source.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PublisherRequest {
-    /// The distinct filters of `subscriptions`.
-    pub filters: Vec<Arc<ExitFilter>>,
-    pub subscriptions: Vec<ForwardedSubscription>,
-    pub grants: Vec<CreditGrant>,
-    /// The destinations whose subscription on [`DeliveryPath::Subscription`] has ended.
-    pub cancellations: Vec<ChainId>,
-}
-
-/// Replaces the connection's earlier subscription of the same `destination` and `path`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ForwardedSubscription {
-    pub destination: ChainId,
-    pub path: DeliveryPath,
-    pub filter_index: u32,
-    pub subscription: Subscription,
-}
-
-/// From a source's replica to a relayer: at most one `Redirect`, then `Serving`, then the others.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Publication {
-    /// The replica is not the sequencer. It closes the connection unless it soon becomes one.
-    Redirect(Redirect),
-    Serving,
-    Exits(Box<EpochExits>),
-    Progress(Vec<RescanProgress>),
-}
-
-/// Bundles of one certified epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EpochExits {
-    pub source: ExitSummary,
-    pub inclusion: CheckpointInclusion,
-    pub path: DeliveryPath,
-    pub source_durations: SourceDurations,
-    pub bundles: Vec<PublishedBundle>,
-}
-
-/// A [`ClaimBundle`] without the fields that its [`EpochExits`] holds.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PublishedBundle {
-    pub destination: ChainId,
-    pub subscription_id: u64,
-    pub is_fresh: bool,
-    pub exits: Vec<ClaimedExit>,
-    pub exit_proof: Vec<Hash>,
+/// Returns `None` unless the bytes are an unverified bundle of deliverable exits of `sender`. Also returns
+/// the range from its first `range_start` to its last exit.
+pub fn decode_bundle(
+    (sender, destination): (ChainId, ChainId),
+    context: &[u8],
+    body: &[u8],
+) -> Option<(ClaimBundle, Gap, SourceDurations)> {
+    if context.len() > MAX_CONTEXT_BYTES || body.len() > MAX_BODY_BYTES {
+        return None;
+    }
+    let EpochContext { source, inclusion, source_durations } = decode(context).ok()?;
+    let BundleBody { exits, exit_proof } = decode(body).ok()?;
+    let (start, last) = (exits.first()?.range_start, exits.last()?.position);
+    let is_deliverable = source.chain == sender
+        && !inclusion.is_over_quota
+        && exits.len() <= MAX_BUNDLE_EXITS
+        && (start..Gap::OPEN_END).contains(&last)
+        && exits.iter().all(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
+    let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
+    is_deliverable.then(|| (bundle, Gap { start, end: last.next() }, source_durations))
 }

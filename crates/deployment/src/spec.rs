@@ -20,6 +20,9 @@ const MIN_POOL_SIZE: usize = 2;
 const CHAINS_PER_CHECKER: usize = 75;
 const CHAINS_PER_RELAYER: usize = 100;
 const CHAINS_PER_GATEWAY: usize = 150;
+/// The work of relayers and gateways follows the traffic, and each one adds connections to the chains. So the
+/// chains alone give those pools at most this size, and [`crate::Topology`] enlarges them for its hosts.
+const MAX_TRAFFIC_POOL_SIZE: u16 = 3;
 /// At the fixed cadence, a chain that has used up its quota seals this often.
 const FIXED_CADENCE_SUBMISSION_INTERVAL_MS: u64 = 1_000;
 
@@ -110,8 +113,8 @@ impl NetworkSpec {
             supply_caps: BTreeMap::new(),
             token_listings: Vec::new(),
             checker_count: compute_pool_size(CHAINS_PER_CHECKER),
-            relayer_count: compute_pool_size(CHAINS_PER_RELAYER),
-            gateway_count: compute_pool_size(CHAINS_PER_GATEWAY),
+            relayer_count: compute_pool_size(CHAINS_PER_RELAYER).min(MAX_TRAFFIC_POOL_SIZE),
+            gateway_count: compute_pool_size(CHAINS_PER_GATEWAY).min(MAX_TRAFFIC_POOL_SIZE),
             attestation_threshold: 1,
             settings: RoleSettings::default(),
             object_store: None,

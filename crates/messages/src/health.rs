@@ -1,7 +1,8 @@
 //! What nodes report about settlement: the network's problems, and the exits that wait.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{ChainId, Gap, Position};
+use buttonwood_protocol::{ChainId, NodeId, Position};
+use buttonwood_transport::Service;
 
 /// The 10 s deadline, plus the time to certify an epoch that is sealed once in each 10 s slot.
 pub const MAX_HEALTHY_LAG_MS: u64 = 12_000;
@@ -39,26 +40,41 @@ pub enum NetworkProblemKind {
     SurveyPending,
 }
 
-/// Asks a sequencer how far delivery has come in both directions. It reads no stored data.
+/// Asks a sequencer which of its exits are late. It reads no stored data.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetDeliveryReport;
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DeliveryReport {
-    /// By source, the position up to which deliveries are committed. [`Gap::OPEN_END`] for a
-    /// blocked source.
-    pub cursors: Vec<Position>,
-    pub policy_version: u64,
     pub lacks_relayer: bool,
     pub is_object_store_failing: bool,
-    /// By destination, a position at or after which no automatic exit within quota is more than a
-    /// few seconds old. [`Gap::OPEN_END`] if the sequencer does not know one.
-    pub exit_ends: Vec<Position>,
-    /// For some destinations, the latest range in which their filter has refused every exit.
-    pub held_ranges: Vec<(ChainId, Gap)>,
-    /// The sources whose full scan is overdue. From this position up to the cursor, their gaps may hold
-    /// exits that the policy has come to allow.
-    pub unscanned_positions: Vec<(ChainId, Position)>,
+    pub late_pairs: Vec<LatePair>,
+}
+
+/// A destination that has not acknowledged some exits for a few seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LatePair {
+    pub destination: ChainId,
+    /// No earlier exit waits, unless the destination's filter has refused it.
+    pub start: Position,
+    /// Changes when exits that the filter had refused have to be examined again.
+    pub revision: u64,
+}
+
+/// Lets a gateway ask another which chains have told it that their [`DeliveryReport`] has a problem.
+pub struct ProblemChainsService;
+
+impl Service for ProblemChainsService {
+    const ID: u8 = 21;
+    const NAME: &str = "problem-chains";
+    type Request = ();
+    type Response = Vec<ChainId>;
+    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_RESPONSE_BYTES: usize = 1 << 20;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!((client, server), (NodeId::Gateway(_), NodeId::Gateway(_)))
+    }
 }
 
 /// Asks a destination for the start of its first open gap of `source` that ends after `from`. The answer
@@ -79,7 +95,7 @@ pub struct UndeliveredExit {
     pub age_ms: u64,
 }
 
-/// What a gateway has learned by asking every chain's sequencer.
+/// What a gateway has learned from the sequencers' reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DeliverySurvey {
     /// The oldest first, and at most one for each pair of chains.

@@ -1,41 +1,36 @@
-//! The relayer: carries claim bundles from sources to the destinations that subscribe to it.
+//! The relayer: forwards bundles and messages between the sequencers that are connected to it.
 //!
-//! It stores nothing and verifies no proof. It holds each source to the positions and credit that
-//! destinations have granted, and each destination to a bounded queue and request rate, so that a
-//! faulty chain affects only its own pairs. `buttonwood_delivery::wire` defines its messages.
+//! It dials nobody, stores nothing and parses no bundle. Each chain has a bounded request rate, and a
+//! bounded share of each destination's queue, so a faulty chain affects only its own pairs. A gateway runs
+//! the same router for notices and their answers. `buttonwood_delivery::wire` defines the messages.
 
-mod relay;
 mod router;
-mod sequencer_search;
-mod session;
+mod server;
 mod settings;
-mod source_link;
-mod source_table;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use buttonwood_delivery::DeliveryPath;
-use buttonwood_delivery::wire::{
-    AnnouncementService, RescanService, SubscriptionService, UnreachableSourcesService,
-};
 use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
+pub use server::RouterServer;
 pub use settings::RelayerSettings;
 
-use crate::relay::Relay;
-use crate::session::{accept_sessions, report_unreachable_sources, serve_rescan_progress};
+/// A gateway sends a sequencer at most one message in this time, unless one is urgent.
+const NOTICE_LINGER: Duration = Duration::from_secs(1);
+/// A source watches a destination for between one and two of these periods after a bundle, which covers a
+/// failover, and after a notice, which covers the interval of its repeats.
+const BUNDLE_WATCH_PERIOD: Duration = Duration::from_secs(5);
+const NOTICE_WATCH_PERIOD: Duration = Duration::from_secs(35);
 
 /// Spawns the relayer's tasks on the current runtime. `settings` must be valid.
 pub fn start(context: NodeContext, settings: RelayerSettings) -> Arc<dyn Monitored> {
-    let subscriptions = context.endpoint.accept::<SubscriptionService>();
-    let rescans = context.endpoint.accept::<RescanService>();
-    let announcements = context.endpoint.accept::<AnnouncementService>();
-    let reports = context.endpoint.accept::<UnreachableSourcesService>();
-    let relay = Arc::new(Relay::new(context, settings));
-    tokio::spawn(accept_sessions(relay.clone(), subscriptions, DeliveryPath::Subscription));
-    tokio::spawn(accept_sessions(relay.clone(), rescans, DeliveryPath::Rescan));
-    tokio::spawn(report_unreachable_sources(relay.clone(), reports));
-    tokio::spawn(serve_rescan_progress(relay.clone()));
-    tokio::spawn(relay.clone().accept_announcements(announcements));
-    relay
+    let linger = Duration::from_millis(settings.delivery_linger_ms);
+    RouterServer::start(context, settings.max_source_bytes_per_second, linger, BUNDLE_WATCH_PERIOD)
+}
+
+/// Spawns the tasks of a gateway's router, which refuses bundles.
+pub fn start_notice_router(context: NodeContext) -> Arc<RouterServer> {
+    let rate = RelayerSettings::default().max_source_bytes_per_second;
+    RouterServer::start(context, rate, NOTICE_LINGER, NOTICE_WATCH_PERIOD)
 }

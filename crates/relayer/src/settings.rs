@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 const MAX_DELIVERY_LINGER_MS: u64 = 1000;
-/// A source answers rescans only from epochs older than 2.5 s. With a longer linger, rescans would
-/// repeat exits that were in flight when the destination listed its gaps.
 const MAX_RESCAN_LINGER_MS: u64 = 2000;
 const MIN_SOURCE_BYTES_PER_SECOND: u64 = 1 << 20;
 
@@ -15,7 +13,7 @@ pub struct RelayerSettings {
     /// default, because it saved no measurable CPU time (`journal/delivery.md`). Try it if one
     /// destination gets many thousands of messages a second.
     pub delivery_linger_ms: u64,
-    /// How long rescans wait to share a message to their source.
+    /// Has no effect. Configurations of releases up to 0.3.0 may set it.
     pub rescan_linger_ms: u64,
     /// The most that is read from one source.
     pub max_source_bytes_per_second: u64,

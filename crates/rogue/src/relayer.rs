@@ -1,4 +1,4 @@
-//! A relayer that forwards subscriptions to the sources and then distorts their bundles.
+//! A relayer that distorts the bundles that it forwards.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -6,27 +6,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_delivery::DeliveryPath;
 use buttonwood_delivery::wire::{
-    CreditGrant, Delivery, EpochExits, ForwardedSubscription, Publication, PublishedBundle,
-    PublisherRequest, PublisherService, RelayRequest, RescanService, SubscriptionService,
+    BundleBody, DeliveryService, PushedBundle, RouterItem, RouterMessage, RouterRequest,
+    SourceFilters,
 };
-use buttonwood_deployment::{LocalCluster, NodeCommand, list_replicas};
+use buttonwood_deployment::{LocalCluster, NodeCommand};
 use buttonwood_node::NodeContext;
-use buttonwood_protocol::{ChainId, ClaimBundle, GroupId, NodeId};
-use buttonwood_transport::{
-    Endpoint, Receiver, RpcClient, Sender, Service, TransportError, serve_rpc,
-};
+use buttonwood_protocol::{ChainId, NodeId, decode, encode};
+use buttonwood_transport::{RpcClient, Sender, Service, serve_rpc};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::RogueError;
 use crate::hub::{CALL_TIMEOUT, RETRY_INTERVAL};
 
-/// For one source. A request beyond it is dropped, which only skips more exits.
-const MAX_QUEUED_REQUESTS: usize = 4_096;
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+/// The time for a first distortion beside the other relayers, and without them.
+const DISTORTION_TIMEOUTS: [Duration; 2] =
+    [Duration::from_millis(700), Duration::from_millis(1_500)];
 
 /// What the relayer does to a bundle, with a probability of one half.
 #[derive(
@@ -72,8 +68,7 @@ pub struct LyingRelayer {
 }
 
 impl LyingRelayer {
-    /// Replaces relayer `index` with `command`, which runs [`crate::run_rogue_node`]. Then restarts
-    /// the other relayers, because a destination changes its relayer only when that one fails. It
+    /// Replaces relayer `index` with `command`, which runs [`crate::run_rogue_node`]. It
     /// forwards bundles unchanged until [`Self::set_distortion`].
     pub async fn start(
         cluster: &LocalCluster,
@@ -91,16 +86,41 @@ impl LyingRelayer {
             }
             sleep(RETRY_INTERVAL).await;
         }
-        let mut others = cluster.get_deployment().list_nodes();
-        others.retain(|other| matches!(other, NodeId::Relayer(_)) && *other != node);
-        cluster.kill_nodes(&others)?;
-        sleep(RECONNECT_INTERVAL).await;
-        others.into_iter().try_for_each(|other| cluster.start_node(other))?;
         Ok(Self { node, control })
     }
 
-    pub async fn set_distortion(&self, distortion: Distortion) -> Result<(), RogueError> {
-        Ok(self.control.call(&Some(distortion), CALL_TIMEOUT).await.map(drop)?)
+    /// Sources avoid a relayer that has lied before. So if no bundle is distorted soon, the other relayers
+    /// are stopped until one is.
+    pub async fn set_distortion(
+        &self,
+        cluster: &LocalCluster,
+        distortion: Distortion,
+    ) -> Result<(), RogueError> {
+        if self.wait_for_distortion(distortion, DISTORTION_TIMEOUTS[0]).await? {
+            return Ok(());
+        }
+        let mut others = cluster.get_deployment().list_nodes();
+        others.retain(|other| matches!(other, NodeId::Relayer(_)) && *other != self.node);
+        cluster.kill_nodes(&others)?;
+        let result = self.wait_for_distortion(distortion, DISTORTION_TIMEOUTS[1]).await;
+        others.into_iter().try_for_each(|other| cluster.start_node(other))?;
+        result.map(drop)
+    }
+
+    /// Returns whether a bundle was distorted within `timeout`.
+    async fn wait_for_distortion(
+        &self,
+        distortion: Distortion,
+        timeout: Duration,
+    ) -> Result<bool, RogueError> {
+        let deadline = Instant::now() + timeout;
+        while Instant::now() < deadline {
+            if self.control.call(&Some(distortion), CALL_TIMEOUT).await? > 0 {
+                return Ok(true);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        Ok(false)
     }
 
     /// Restores the real relayer, and returns the number of bundles that were distorted.
@@ -116,137 +136,86 @@ impl LyingRelayer {
 struct RelayState {
     distortion: Option<Distortion>,
     distorted_count: u64,
-    /// Each destination's latest connection on each path.
-    sessions: BTreeMap<(ChainId, DeliveryPath), Sender<Vec<Delivery>>>,
+    /// Each chain's latest connection.
+    sessions: BTreeMap<ChainId, (Sender<RouterMessage>, SourceFilters)>,
 }
 
 impl RelayState {
-    fn deliver_exits(
+    fn send_item(&self, recipient: ChainId, subject: ChainId, item: RouterItem) -> bool {
+        let message = RouterMessage { receipt_count: 0, items: vec![(subject, item)] };
+        self.sessions.get(&recipient).is_some_and(|(sender, _)| sender.try_send(&message).is_ok())
+    }
+
+    /// It never says that a destination is unreachable, which only skips more exits.
+    fn apply_request(
         &mut self,
-        EpochExits { source, inclusion, path, source_durations, bundles }: EpochExits,
+        chain: ChainId,
+        sender: &Sender<RouterMessage>,
+        request: RouterRequest,
     ) {
-        for PublishedBundle { destination, subscription_id, is_fresh, exits, exit_proof } in bundles
-        {
-            let Some(session) = self.sessions.get(&(destination, path)) else { continue };
-            let inclusion = inclusion.clone();
-            let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
-            let mut deliveries =
-                vec![Delivery { subscription_id, is_fresh, source_durations, bundle }];
-            let distortion = self.distortion.filter(|_| rand::random());
-            match distortion {
-                Some(Distortion::Skip) => deliveries.clear(),
-                Some(Distortion::Repeat) => deliveries.extend_from_within(..),
-                Some(Distortion::Alter) => {
-                    let amount = &mut deliveries[0].bundle.exits[0].payment.amount;
-                    amount.0 = amount.0.wrapping_add(1);
+        match request {
+            RouterRequest::Subscribe(subscription) => {
+                self.sessions.insert(chain, (sender.clone(), SourceFilters::new(subscription)));
+            }
+            RouterRequest::Push { context, bundles } => {
+                _ = sender.try_send(&RouterMessage { receipt_count: 1, items: Vec::new() });
+                for PushedBundle { destination, body, .. } in bundles {
+                    let Ok(mut body) = decode::<BundleBody>(&body) else { continue };
+                    let distortion = self.distortion.filter(|_| rand::random());
+                    let copy_count = match distortion {
+                        None => 1,
+                        Some(Distortion::Skip) => 0,
+                        Some(Distortion::Repeat) => 2,
+                        Some(Distortion::Alter) => {
+                            let amount = &mut body.exits[0].payment.amount;
+                            amount.0 = amount.0.wrapping_add(1);
+                            1
+                        }
+                    };
+                    let item =
+                        RouterItem::Bundle { context: context.clone(), body: encode(&body).into() };
+                    let is_sent =
+                        (0..copy_count).all(|_| self.send_item(destination, chain, item.clone()));
+                    self.distorted_count += u64::from(is_sent && distortion.is_some());
                 }
-                None => {}
             }
-            if session.try_send(&deliveries).is_ok() && distortion.is_some() {
-                self.distorted_count += 1;
+            RouterRequest::Send { messages, .. } => {
+                for addressed in messages {
+                    self.send_item(
+                        addressed.recipient,
+                        chain,
+                        RouterItem::Message(addressed.message),
+                    );
+                }
             }
+            RouterRequest::GetFilter(destination) => {
+                if let Some((_, filters)) = self.sessions.get(&destination) {
+                    let item = RouterItem::Filter(filters.get_filter(chain).1.clone());
+                    self.send_item(chain, destination, item);
+                }
+            }
+            RouterRequest::Suspend { .. } | RouterRequest::ReportProblem => {}
         }
     }
 }
 
 pub(crate) async fn run_lying_relayer(context: NodeContext) -> Infallible {
     let state = Arc::new(Mutex::new(RelayState::default()));
-    let endpoint = &context.endpoint;
-    let links = (0..context.registry.get().get_chain_count()).map(|source| {
-        let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        tokio::spawn(run_link(endpoint.clone(), ChainId(source), requests, state.clone()));
-        sender
-    });
-    let links = Arc::<[_]>::from_iter(links);
+    let mut incoming = context.endpoint.accept::<DeliveryService>();
     let control_state = state.clone();
-    tokio::spawn(serve_rpc::<ControlService>(endpoint, move |_, distortion| {
+    tokio::spawn(serve_rpc::<ControlService>(&context.endpoint, move |_, distortion| {
         let mut state = control_state.lock();
         state.distortion = distortion;
         std::future::ready(state.distorted_count)
     }));
-    let (mut subscriptions, mut rescans) =
-        (endpoint.accept::<SubscriptionService>(), endpoint.accept::<RescanService>());
     loop {
-        let (path, (peer, sender, receiver)) = tokio::select! {
-            channel = subscriptions.next() => (DeliveryPath::Subscription, channel),
-            channel = rescans.next() => (DeliveryPath::Rescan, channel),
-        };
-        let destination = peer.node.get_chain().expect("the services admit only chain replicas");
-        state.lock().sessions.insert((destination, path), sender.clone());
-        tokio::spawn(forward_requests(destination, path, sender, receiver, links.clone()));
-    }
-}
-
-async fn forward_requests(
-    destination: ChainId,
-    path: DeliveryPath,
-    sender: Sender<Vec<Delivery>>,
-    mut receiver: Receiver<RelayRequest>,
-    links: Arc<[mpsc::Sender<PublisherRequest>]>,
-) {
-    let forward = |source: ChainId, request| {
-        links.get(source.0 as usize).and_then(|link| link.try_send(request).ok());
-    };
-    while let Ok(request) = receiver.receive().await {
-        match request {
-            RelayRequest::Subscribe { filter, subscriptions } => {
-                for (source, subscription) in subscriptions {
-                    let forwarded =
-                        ForwardedSubscription { destination, path, filter_index: 0, subscription };
-                    let (filters, subscriptions) = (vec![filter.clone()], vec![forwarded]);
-                    forward(
-                        source,
-                        PublisherRequest { filters, subscriptions, ..Default::default() },
-                    );
-                }
+        let (peer, sender, mut receiver) = incoming.next().await;
+        let chain = peer.node.get_chain().expect("the service admits only chain replicas");
+        let state = state.clone();
+        tokio::spawn(async move {
+            while let Ok(request) = receiver.receive().await {
+                state.lock().apply_request(chain, &sender, request);
             }
-            RelayRequest::Probe => _ = sender.try_send(&Vec::new()),
-            RelayRequest::Credit(grants) => {
-                for grant in grants {
-                    let grants = vec![CreditGrant { chain: destination, ..grant }];
-                    forward(grant.chain, PublisherRequest { grants, ..Default::default() });
-                }
-            }
-        }
-    }
-}
-
-/// Subscriptions are not repeated after a reconnection, so their exits are skipped.
-async fn run_link(
-    endpoint: Endpoint,
-    source: ChainId,
-    mut requests: mpsc::Receiver<PublisherRequest>,
-    state: Arc<Mutex<RelayState>>,
-) {
-    loop {
-        for replica in list_replicas(GroupId::Chain(source)) {
-            if let Err(error) = relay_exits(&endpoint, replica, &mut requests, &state).await {
-                tracing::debug!(%error, "the link to a source has ended");
-            }
-        }
-        sleep(RECONNECT_INTERVAL).await;
-    }
-}
-
-/// Returns at once if `replica` is not the sequencer.
-async fn relay_exits(
-    endpoint: &Endpoint,
-    replica: NodeId,
-    requests: &mut mpsc::Receiver<PublisherRequest>,
-    state: &Mutex<RelayState>,
-) -> Result<(), TransportError> {
-    let (sender, mut receiver) = endpoint.open::<PublisherService>(replica).await?;
-    if receiver.receive().await? != Publication::Serving {
-        return Ok(());
-    }
-    loop {
-        tokio::select! {
-            Some(request) = requests.recv() => sender.send(&request).await?,
-            publication = receiver.receive() => {
-                if let Publication::Exits(exits) = publication? {
-                    state.lock().deliver_exits(*exits);
-                }
-            }
-        }
+        });
     }
 }

@@ -1,11 +1,12 @@
 //! Targets for the traffic between nodes: handshakes, frames and every service's messages.
 
-use buttonwood_delivery::wire::{PublisherService, RelayRequest, SubscriptionService};
+use buttonwood_delivery::wire::{
+    BundleBody, EpochContext, RouterMessage, RouterRequest, decode_bundle,
+};
 use buttonwood_messages::aggregator::AggregatorService;
 use buttonwood_messages::chain::{ChainRequest, ChainService, ClientRequest};
 use buttonwood_messages::checker::CheckerService;
-use buttonwood_protocol::testing::build_withdrawal;
-use buttonwood_protocol::{ChainId, ClaimedExit, LedgerBatch, decode};
+use buttonwood_protocol::{ChainId, LedgerBatch, decode, encode};
 use buttonwood_replication::fuzzing::ReplicaMessage;
 use buttonwood_transport::fuzzing::{
     ClientHelloBody, HELLO_VERSION, ServerHelloBody, check_hello, encode_frames, reassemble_frames,
@@ -25,19 +26,17 @@ const fn build_decoder<T: Message>() -> Decoder {
     Decoder { list_seeds: generate_encodings::<T>, run: |input| decode::<T>(input).is_ok() }
 }
 
-/// The rescan service has the messages of the subscription service.
-const DECODERS: [Decoder; 11] = [
+const DECODERS: [Decoder; 10] = [
     Decoder { run: run_replica_message, ..build_decoder::<ReplicaMessage>() },
     Decoder { run: run_client_request, ..build_decoder::<ClientRequest>() },
-    Decoder { run: run_relay_request, ..build_decoder::<RelayRequest>() },
+    Decoder { run: run_router_request, ..build_decoder::<RouterRequest>() },
     build_decoder::<<ChainService as Service>::Response>(),
-    build_decoder::<<SubscriptionService as Service>::Response>(),
+    build_decoder::<RouterMessage>(),
     build_decoder::<<AggregatorService as Service>::Request>(),
     build_decoder::<<AggregatorService as Service>::Response>(),
     build_decoder::<<CheckerService as Service>::Request>(),
     build_decoder::<<CheckerService as Service>::Response>(),
-    build_decoder::<<PublisherService as Service>::Request>(),
-    build_decoder::<<PublisherService as Service>::Response>(),
+    Decoder { run: run_bundle, ..build_decoder::<(EpochContext, BundleBody)>() },
 ];
 
 fn run_replica_message(input: &[u8]) -> bool {
@@ -53,16 +52,24 @@ fn run_client_request(input: &[u8]) -> bool {
     true
 }
 
-/// Delivers the first requested position to each well-formed subscription.
-fn run_relay_request(input: &[u8]) -> bool {
-    let Ok(RelayRequest::Subscribe { subscriptions, .. }) = decode(input) else { return false };
-    for (_, mut subscription) in subscriptions {
-        let (position, payment) = (subscription.get_position(), build_withdrawal(0, 1).payment);
-        let exits = [ClaimedExit { position, range_start: position, payment }];
-        if subscription.is_well_formed() && subscription.accept_bundle(&exits, false).is_ok() {
-            assert!(subscription.is_well_formed() && !subscription.contains_position(position));
+fn run_router_request(input: &[u8]) -> bool {
+    let Ok(request) = decode(input) else { return false };
+    if let RouterRequest::Send { messages, .. } = request {
+        for addressed in messages.iter().filter(|addressed| addressed.message.is_well_formed()) {
+            assert!(addressed.message.get_ranges().iter().all(|range| range.start < range.end));
         }
     }
+    true
+}
+
+fn run_bundle(input: &[u8]) -> bool {
+    let Ok((context, body)) = decode::<(EpochContext, BundleBody)>(input) else { return false };
+    let decoded =
+        decode_bundle((context.source.chain, ChainId(0)), &encode(&context), &encode(&body));
+    assert!(
+        decoded
+            .is_none_or(|(bundle, range, _)| range.start < range.end && bundle.exits == body.exits)
+    );
     true
 }
 

@@ -98,7 +98,7 @@ fn connects_to(client: NodeId, server: NodeId) -> bool {
         NodeId::Replica { .. } => {
             is_peer
                 || client.get_group() == Some(GroupId::Aggregator)
-                || matches!(client, NodeId::Relayer(_) | NodeId::Gateway(_))
+                || matches!(client, NodeId::Gateway(_))
         }
         NodeId::Checker(_) | NodeId::Relayer(_) => client.get_chain().is_some(),
         // A replica probes whether it reaches its callers.

@@ -281,7 +281,7 @@ async fn replace_relayer(context: &FaultContext) -> anyhow::Result<LyingRelayer>
     Ok(LyingRelayer::start(&context.cluster, 0, build_rogue_command()?).await?)
 }
 
-/// Moving the chains to the lying relayer takes an outage of every relayer. For a fault at time 0 that
+/// Replacing the relayer closes its connections. For a fault at time 0 that
 /// precedes the clock, so that the rows' latency measures only the distortion.
 pub(super) async fn prepare_lying_relayer(injection: &Injection<'_>) -> anyhow::Result<()> {
     let relayer = replace_relayer(injection.context).await?;
@@ -300,8 +300,7 @@ pub(super) async fn start_lying_relayer(
         Some(relayer) => relayer,
         None => replace_relayer(context).await?,
     };
-    relayer.set_distortion(mode).await?;
-    sleep(duration).await;
+    tokio::join!(relayer.set_distortion(&context.cluster, mode), sleep(duration)).0?;
     let distorted_count = relayer.stop(&context.cluster).await?;
     ensure!(distorted_count > 0, "no exit reached the lying relayer in {duration:?}");
     Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use buttonwood_delivery::wire::{PublisherService, RescanService, SubscriptionService};
+use buttonwood_delivery::wire::DeliveryService;
 use buttonwood_deployment::{
     ChainSpec, ClusterOptions, Deployment, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
     generate_network,
@@ -12,6 +12,7 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_messages::chain::ChainService;
 use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_messages::health::ProblemChainsService;
 use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{
     Address, ChainId, EpochInput, GroupId, NodeId, NodeRecord, RegistryChange, RegistryUpdate,
@@ -105,7 +106,7 @@ async fn check_impostors(deployment: &Deployment) {
             refusals.extend([
                 get_refusal::<{ CheckerService::ID }>(endpoint, NodeId::Checker(0)).await,
                 get_refusal::<{ AggregatorService::ID }>(endpoint, AGGREGATOR).await,
-                get_refusal::<{ SubscriptionService::ID }>(endpoint, NodeId::Relayer(0)).await,
+                get_refusal::<{ DeliveryService::ID }>(endpoint, NodeId::Relayer(0)).await,
             ]);
             assert_eq!(refusals, vec![expected; 7]);
         }
@@ -128,15 +129,17 @@ async fn check_roles(deployment: &Deployment) {
             // The checker's service for calls that a gateway forwards.
             refusals.push(get_refusal::<30>(endpoint, NodeId::Checker(0)).await);
             refusals.push(get_refusal::<4>(endpoint, build_replica(0, 1)).await);
-            refusals.push(get_refusal::<{ PublisherService::ID }>(endpoint, VICTIM).await);
+            refusals.push(
+                get_refusal::<{ ProblemChainsService::ID }>(endpoint, NodeId::Gateway(0)).await,
+            );
             refusals.push(get_refusal::<{ ChainService::ID }>(endpoint, VICTIM).await);
         } else {
             refusals
                 .push(get_refusal::<{ CheckerService::ID }>(endpoint, NodeId::Checker(0)).await);
-            refusals.push(
-                get_refusal::<{ SubscriptionService::ID }>(endpoint, NodeId::Relayer(0)).await,
-            );
-            refusals.push(get_refusal::<{ RescanService::ID }>(endpoint, NodeId::Relayer(0)).await);
+            refusals
+                .push(get_refusal::<{ DeliveryService::ID }>(endpoint, NodeId::Relayer(0)).await);
+            refusals
+                .push(get_refusal::<{ DeliveryService::ID }>(endpoint, NodeId::Gateway(0)).await);
         }
         for refusal in refusals {
             assert!(

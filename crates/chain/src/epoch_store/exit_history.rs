@@ -1,13 +1,15 @@
-//! The epoch store as the source of a destination that catches up.
+//! The epoch store as the history of a source of automatic claims.
 
 use std::time::Duration;
 
-use buttonwood_delivery::{CertifiedExits, ExitHistory};
+use buttonwood_delivery::{CertifiedExits, DeliveryProgress, ExitHistory};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{ChainId, Gap, Height};
+use buttonwood_protocol::{ChainId, Gap, Height, Position};
 
-use super::EpochStore;
+use super::{EpochStore, MAX_READ_LOOKUPS};
+use crate::state::Command;
+use crate::state::tables::DELIVERY_PROGRESS;
 
 /// The pause after a read has failed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,13 +50,48 @@ impl EpochStore {
     }
 }
 
+async fn retry_read<T, F: Future<Output = Result<T, ApiError>>>(read: impl Fn() -> F) -> T {
+    loop {
+        match read().await {
+            Ok(result) => return result,
+            Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
 impl ExitHistory for EpochStore {
     async fn find_epoch(&self, destination: ChainId, gap: Gap) -> Option<CertifiedExits> {
-        loop {
-            match self.load_delivery(destination, gap).await {
-                Ok(exits) => return exits,
-                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
-            }
+        retry_read(|| self.load_delivery(destination, gap)).await
+    }
+
+    async fn list_destinations(&self, start: Position) -> (Position, Vec<ChainId>) {
+        let end = self.get_certification().get_certified_header().get_next_position();
+        let chain_count = self.chain.context.registry.get().get_chain_count();
+        let (client, gap) = (ClientId(self.chain.id.0.into()), Gap { start, end: Gap::OPEN_END });
+        let mut destinations = Vec::new();
+        for first in (0..chain_count).step_by(MAX_READ_LOOKUPS).take_while(|_| start < end) {
+            let read_chunk = || {
+                self.read_snapshot(client, MAX_READ_LOOKUPS, move |state| {
+                    let mut found = Vec::new();
+                    for chain in (first..chain_count).take(MAX_READ_LOOKUPS).map(ChainId) {
+                        found.extend(state.find_delivery_height(chain, gap)?.map(|_| chain));
+                    }
+                    Ok(found)
+                })
+            };
+            destinations.extend(retry_read(read_chunk).await);
         }
+        (end, destinations)
+    }
+
+    async fn load_progress(&self) -> DeliveryProgress {
+        let state = self.chain.replica.lock_state().await;
+        DELIVERY_PROGRESS.get(&state.store, &()).unwrap_or_default()
+    }
+
+    async fn store_progress(&self, progress: DeliveryProgress) -> bool {
+        let command = Command::SetDeliveryProgress(progress).compress();
+        self.chain.disk_guard.get_problem().is_none()
+            && self.chain.replica.propose(command).await.is_ok()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, DeliveryPath};
+use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -79,7 +79,7 @@ pub struct ClaimJob<B = ClaimBundle> {
 
 pub enum ClaimOrigin {
     Client(ReplySender<ClaimDecisions>),
-    Relayer { path: DeliveryPath, report: Box<dyn FnOnce(DeliveryOutcome) + Send> },
+    Relayer { report: Box<dyn FnOnce(DeliveryOutcome) + Send> },
 }
 
 pub struct ClaimDecisions {

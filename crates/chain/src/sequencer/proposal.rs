@@ -34,7 +34,7 @@ impl Proposal {
             timestamp_ms: content.timestamp_ms,
             registry_version: content.registry_version,
             inclusions: self.inclusions,
-            delivery_cursors: content.delivery_cursors.into_iter().collect(),
+            delivery_cursors: Vec::new(),
             claims: merge_claims(content.bundles),
             operations: content.operations,
             ledger_changes: ledger_writes.to_changes(),

@@ -1,191 +1,208 @@
-//! A source's end of delivery: serves relayers' connections from new epochs and from the history.
+//! A source's end of delivery: the timers, history reads and writes around [`PublisherState`].
 
 mod bundling;
-mod exit_index;
-mod relayer_server;
+mod pair;
+mod routers;
 mod state;
-mod table;
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_node::{NodeContext, RegistryCache};
-use buttonwood_protocol::{ChainId, Gap, NodeId, Position};
-use buttonwood_transport::{Endpoint, Receiver, Redirect, Sender, Service};
-use futures::future::{join, join_all};
-use futures::stream::FuturesUnordered;
+use buttonwood_messages::health::LatePair;
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_runtime::{Throttle, add_jitter};
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
+use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{broadcast, mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::exit_index::MIN_RESCAN_AGE;
-use self::relayer_server::RelayerServer;
 use self::state::PublisherState;
+use crate::links::Senders;
+use crate::monitor::PublisherStatus;
 use crate::shared_state::SharedState;
-use crate::wire::{AnnouncementService, Publication, PublisherRequest, PublisherService};
-use crate::{CertifiedExits, DeliveryMonitor, DeliveryPath, ExitHistory, list_relayers};
+use crate::wire::RouterItem;
+use crate::{CertifiedExits, DeliveryMonitor, DeliveryProgress, ExitHistory, Generation};
 
-/// After a redirect, a connection stays open this long in case its replica wins an election. So a
-/// relayer learns of a new sequencer at once, without repeating TLS handshakes to poll for it.
-const STANDBY_DURATION: Duration = Duration::from_secs(5);
-const MAX_PENDING_CONNECTIONS: usize = 16;
-/// A destination may have joined in a registry version that this replica has not fetched yet.
-const MAX_UNKNOWN_DESTINATIONS: u32 = 256;
+/// The time that history look-ups may take, a second and in a burst.
+const LOOKUP_BUDGET_US: u64 = 500_000;
+const MIN_LOOKUP_COST: Duration = Duration::from_micros(50);
+/// A look-up that takes longer, as for an object store that is down, continues in the background, where it
+/// delays no other.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+/// Each write is a log entry. A new sequencer sends a notice to each destination of the exits since the last.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
-type Channel = (Sender<Publication>, Receiver<PublisherRequest>);
-/// Passes connections to [`Publisher::serve`]. It is closed while that is not running.
-type ChannelQueue = mpsc::Sender<(NodeId, Channel)>;
-
-/// Accepts relayers' connections until the last clone is dropped.
-#[derive(Clone)]
-pub struct Publisher {
-    endpoint: Endpoint,
-    registry: RegistryCache,
-    queue: watch::Sender<ChannelQueue>,
-    monitor: Arc<DeliveryMonitor>,
-    /// That of the running [`Self::serve`].
-    state: Arc<Mutex<Weak<SharedState<PublisherState>>>>,
+pub(crate) struct Publisher<'a> {
+    context: &'a NodeContext,
+    state: Arc<SharedState<PublisherState>>,
+    senders: Arc<Senders>,
+    monitor: &'a DeliveryMonitor,
+    loaded_progress: DeliveryProgress,
 }
 
-impl Publisher {
-    /// While no [`Self::serve`] is running, a connection gets a redirect to `get_leader()`.
-    pub fn start(
-        context: &NodeContext,
-        monitor: Arc<DeliveryMonitor>,
-        get_leader: impl Fn() -> Option<u8> + Send + Sync + 'static,
-    ) -> Self {
-        let mut incoming = context.endpoint.accept::<PublisherService>();
-        let (queue, mut queue_watch) = watch::channel(mpsc::channel(1).0);
-        tokio::spawn(async move {
-            loop {
-                tokio::select! {
-                    biased;
-                    result = queue_watch.changed() => if result.is_err() { return },
-                    (peer, sender, receiver) = incoming.next() => {
-                        let redirect = Redirect { leader: get_leader() };
-                        let channel = (sender, receiver);
-                        tokio::spawn(route_channel(peer.node, channel, redirect, queue_watch.clone()));
-                    }
-                }
-            }
-        });
-        Self {
-            endpoint: context.endpoint.clone(),
-            registry: context.registry.clone(),
-            queue,
-            monitor,
-            state: Arc::default(),
-        }
+impl PublisherStatus for SharedState<PublisherState> {
+    fn list_late_pairs(&self) -> Vec<LatePair> {
+        self.read(|state| state.list_late_pairs(Instant::now()))
     }
 
-    /// Returns, by destination, a position at or after which no deliverable exit is old enough for
-    /// a rescan, or [`Gap::OPEN_END`]. Then, for some, the last range that their filter has refused.
-    pub fn list_exit_ends(&self) -> (Vec<Position>, Vec<(ChainId, Gap)>) {
-        let Some(state) = self.state.lock().upgrade() else { return Default::default() };
-        let (chains, now) =
-            ((0..self.registry.get().get_chain_count()).map(ChainId), Instant::now());
-        state.read(|state @ PublisherState { index, .. }| {
-            let ends = chains.map(|chain| index.get_exit_end(chain, DeliveryPath::Rescan, now));
-            (ends.map(|end| end.unwrap_or(Gap::OPEN_END)).collect(), state.list_held_ranges())
+    fn count_pairs(&self) -> usize {
+        self.read(PublisherState::count_pairs)
+    }
+
+    fn count_connected_relayers(&self) -> usize {
+        self.read(|state| state.routers.count_connected_relayers())
+    }
+}
+
+impl<'a> Publisher<'a> {
+    pub fn new(
+        context: &'a NodeContext,
+        generation: Generation,
+        loaded_progress: DeliveryProgress,
+        senders: Arc<Senders>,
+        monitor: &'a DeliveryMonitor,
+    ) -> Self {
+        let state = Arc::new(SharedState::new(PublisherState::new(
+            (crate::get_own_chain(context), generation),
+            context.registry.get(),
+            loaded_progress.clone(),
+            context.get_host().get_random_u64(),
+            Instant::now(),
+        )));
+        monitor.set_publisher(state.clone());
+        Self { context, state, senders, monitor, loaded_progress }
+    }
+
+    /// Also sends what the modification has produced.
+    fn modify_state<R>(&self, modify: impl FnOnce(&mut PublisherState, Instant) -> R) -> R {
+        self.state.modify(|state| {
+            let stretched = self.context.get_host().stretch_interval(Duration::from_secs(1));
+            state.stretch = stretched.as_secs_f64();
+            let result = modify(state, Instant::now());
+            for (router, request) in state.requests.drain(..) {
+                self.senders.send_request(router, request);
+            }
+            for ((router, is_urgent), messages) in std::mem::take(&mut state.messages) {
+                self.senders.send_messages(router, is_urgent, messages);
+            }
+            result
         })
     }
 
-    /// Returns 0 unless this replica is the sequencer.
-    pub fn count_connected_relayers(&self) -> usize {
-        self.state.lock().upgrade().map_or(0, |state| state.read(PublisherState::count_connections))
+    pub fn set_ranking(&self, relayers: &[NodeId]) {
+        self.modify_state(|state, _| state.routers.set_ranking(relayers));
     }
 
-    /// Runs while the replica is the sequencer, and returns if `epochs` is closed. Dropping the
-    /// future closes the relayers' connections.
-    ///
-    /// `epochs` yields, in order, each newly certified epoch that has exits. `history` covers every
-    /// epoch that was certified before `epochs` was created or that it has yielded.
-    pub async fn serve(
+    pub fn set_connected(&self, router: NodeId, is_connected: bool) {
+        self.modify_state(|state, now| state.set_connected(router, is_connected, now));
+    }
+
+    pub fn handle_items(
         &self,
-        history: Arc<impl ExitHistory>,
-        epochs: broadcast::Receiver<CertifiedExits>,
+        router: NodeId,
+        receipt_count: u32,
+        items: Vec<(ChainId, RouterItem)>,
     ) {
-        let state = Arc::new(SharedState::new(PublisherState::default()));
-        *self.state.lock() = Arc::downgrade(&state);
-        let (queue, mut channels) = mpsc::channel(MAX_PENDING_CONNECTIONS);
-        self.queue.send_replace(queue);
-        // The age of the previous sequencer's epochs is not known.
-        let rescans_start_at = Instant::now() + MIN_RESCAN_AGE;
-        let serve_relayers = async {
-            let (mut queues, mut servers) = (BTreeMap::new(), FuturesUnordered::new());
-            loop {
-                tokio::select! {
-                    biased;
-                    Some((relayer, channel)) = channels.recv() => {
-                        let queue = queues.entry(relayer).or_insert_with(|| {
-                            let (queue, channels) = mpsc::channel(PublisherService::MAX_CONNECTIONS_PER_PEER);
-                            let server = RelayerServer { publisher: self, state: &state, relayer };
-                            servers.push(server.serve(&*history, channels, rescans_start_at));
-                            queue
-                        });
-                        // A full queue closes the connection, and the relayer opens another.
-                        let _ = queue.try_send(channel);
-                    }
-                    Some(()) = servers.next() => {}
-                    // A later call of `serve` has taken over.
-                    else => return,
-                }
+        self.modify_state(|state, now| {
+            state.record_receipts(router, receipt_count, now);
+            for (destination, item) in items {
+                state.handle_item(router, destination, item, now);
             }
-        };
-        tokio::select! {
-            biased;
-            () = publish_epochs(&state, epochs) => {}
-            _ = join(serve_relayers, self.announce_sequencer()) => {}
+        });
+    }
+
+    pub async fn publish_epochs(
+        &self,
+        mut epochs: broadcast::Receiver<CertifiedExits>,
+    ) -> Infallible {
+        loop {
+            match epochs.recv().await {
+                Ok(certified) => {
+                    let durations = self.monitor.get_source_durations(&certified);
+                    self.modify_state(|state, now| state.publish_epoch(&certified, durations, now));
+                }
+                Err(RecvError::Lagged(_)) => self.modify_state(|state, _| state.record_lag()),
+                Err(RecvError::Closed) => std::future::pending().await,
+            }
         }
     }
 
-    /// A relayer that misses this finds the sequencer after its keepalive has failed.
-    async fn announce_sequencer(&self) {
-        let relayers = list_relayers(&self.endpoint).into_iter();
-        join_all(
-            relayers.map(|relayer| self.endpoint.open::<AnnouncementService>(relayer).map(drop)),
-        )
-        .await;
+    pub async fn run_timers(&self) -> Infallible {
+        loop {
+            let deadline = self.state.read(PublisherState::get_deadline);
+            tokio::select! {
+                biased;
+                () = self.state.wait_until(move |state| state.get_deadline() != deadline) => {}
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    // A receipt that arrived while this process waited for a CPU has to be read first.
+                    tokio::task::yield_now().await;
+                    self.modify_state(PublisherState::handle_deadline);
+                }
+            }
+        }
     }
-}
 
-async fn route_channel(
-    relayer: NodeId,
-    (sender, receiver): Channel,
-    redirect: Redirect,
-    mut queue_watch: watch::Receiver<ChannelQueue>,
-) {
-    if queue_watch.borrow().is_closed()
-        && sender.try_send(&Publication::Redirect(redirect)).is_err()
-    {
-        return;
+    pub async fn follow_registry(&self) -> Infallible {
+        let mut registries = self.context.registry.watch();
+        loop {
+            let registry = registries.borrow_and_update().clone();
+            self.modify_state(|state, now| state.set_registry(registry, now));
+            registries.changed().await.expect("the context holds the registry");
+        }
     }
-    let wait_for_queue = async {
-        queue_watch.wait_for(|queue| !queue.is_closed()).await.ok().map(|queue| queue.clone())
-    };
-    let queue = tokio::select! {
-        biased;
-        _ = sender.wait_until_closed() => return,
-        queue = timeout(STANDBY_DURATION, wait_for_queue) => queue,
-    };
-    if let Ok(Some(queue)) = queue {
-        // If `serve` has just stopped, the connection closes and the relayer searches again.
-        let _ = queue.send((relayer, (sender, receiver))).await;
-    }
-}
 
-async fn publish_epochs(
-    state: &SharedState<PublisherState>,
-    mut epochs: broadcast::Receiver<CertifiedExits>,
-) {
-    loop {
-        match epochs.recv().await {
-            Ok(certified) => state.modify(|state| state.publish_epoch(&certified, Instant::now())),
-            Err(RecvError::Lagged(_)) => state.modify(PublisherState::record_lag),
-            Err(RecvError::Closed) => return,
+    /// Finds the destinations of the epochs that were certified before this sequencer, or that it has missed.
+    pub async fn run_discoveries(&self, history: &impl ExitHistory) -> Infallible {
+        loop {
+            self.state.wait_until(|state| state.get_discovery().is_some()).await;
+            let discovery = self.state.read(PublisherState::get_discovery);
+            let discovery = discovery.expect("only this loop completes a discovery");
+            let found = history.list_destinations(discovery.0).await;
+            self.modify_state(|state, now| state.complete_discovery(discovery, found, now));
+        }
+    }
+
+    /// Runs one look-up at a time. At most one slow look-up of each destination goes on beside it.
+    pub async fn run_lookups(&self, history: &impl ExitHistory) -> Infallible {
+        let mut throttle = Throttle::new(LOOKUP_BUDGET_US, LOOKUP_BUDGET_US);
+        let (slow_sender, slow_lookups) = futures::channel::mpsc::unbounded();
+        let start_lookups = async {
+            loop {
+                self.state.wait_until(PublisherState::may_need_lookup).await;
+                let Some(lookup) = self.modify_state(PublisherState::take_lookup) else { continue };
+                let started_at = Instant::now();
+                let get_cost = move || started_at.elapsed().clamp(MIN_LOOKUP_COST, LOOKUP_TIMEOUT);
+                let mut running = Box::pin(async move {
+                    let found = history.find_epoch(lookup.destination, lookup.gap).await;
+                    let durations = found.as_ref().map(|it| self.monitor.get_source_durations(it));
+                    let found = found.zip(durations);
+                    self.modify_state(|it, now| it.complete_lookup(lookup, found, get_cost(), now));
+                });
+                if timeout(LOOKUP_TIMEOUT, &mut running).await.is_err() {
+                    _ = slow_sender.unbounded_send(running);
+                }
+                throttle.charge_cost(get_cost().as_micros() as u64).await;
+                // The history may answer without waiting, and new epochs come first.
+                tokio::task::yield_now().await;
+            }
+        };
+        let finish_slow = slow_lookups.for_each_concurrent(None, |running| running).boxed();
+        futures::future::join(start_lookups, finish_slow).await.0
+    }
+
+    pub async fn save_progress(&self, history: &impl ExitHistory) -> Infallible {
+        let (mut stored, mut stored_count) = (self.loaded_progress.clone(), 0);
+        loop {
+            self.state.wait_until(move |state| state.change_count != stored_count).await;
+            sleep(add_jitter(PROGRESS_INTERVAL, self.context.get_host().get_random_u64())).await;
+            let (progress, count) =
+                self.state.read(|state| (state.get_progress(), state.change_count));
+            let Some(progress) = progress else { continue };
+            if progress == stored || history.store_progress(progress.clone()).await {
+                (stored, stored_count) = (progress, count);
+            }
         }
     }
 }

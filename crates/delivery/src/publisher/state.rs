@@ -1,410 +1,652 @@
-//! Decides what a source sends to each relayer.
+//! Decides what a source sends to each router. It does no IO: the shell takes its requests and look-ups.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
-use buttonwood_protocol::{ChainId, Gap, NodeId, Position, measure_encoding};
+use buttonwood_messages::health::LatePair;
+use buttonwood_protocol::{ChainId, Gap, NodeId, Position, Registry, encode, measure_encoding};
 use tokio::time::Instant;
 
-use super::bundling::{ExitRun, build_messages, list_exit_runs, list_manual_ranges};
-use super::exit_index::{ExitIndex, MIN_RESCAN_AGE};
-use super::table::{SubscriptionTable, compute_reserved_credit};
-use crate::wire::{Publication, PublisherRequest};
-use crate::{CertifiedExits, DeliveryPath, FilterCache};
+use super::bundling::{ExitRun, build_pushes, iterate_exit_runs};
+use super::pair::{Pair, Selection};
+use super::routers::{MAX_UNRECEIPTED_BYTES, MAX_UNRECEIPTED_LOOKUP_BYTES, Routers};
+use crate::wire::{
+    Acknowledgement, AddressedMessage, BundleBody, EpochContext, PeerMessage, PushedBundle,
+    RouterItem, RouterRequest, SourceDurations,
+};
+use crate::{
+    CertifiedExits, DeliveryProgress, ExitFilter, FilterCache, FilterId, Generation,
+    compute_credit_window,
+};
 
-/// With this much unsent, a connection's subscriptions fall behind and catch up later.
-const MAX_OUTBOX_BYTES: usize = 8 << 20;
-/// Look-ups pause much earlier, so that their bundles never delay those of a new epoch for long.
-const MAX_LOOKUP_OUTBOX_BYTES: usize = 128 << 10;
-const MAX_RECENT_EXITS: usize = 32 << 10;
+/// The interval of the periodic notices, which share one message.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// A younger bundle gets no periodic notice, which could overtake it. Congestion lengthens this.
+const MIN_NOTICE_AGE: Duration = Duration::from_millis(600);
+const MAX_NOTICE_AGE: Duration = Duration::from_secs(4);
+/// Spaces a pair's urgent notices, which relayers and the destination can cause, by their size too. They share
+/// the source's budget at the relayer with its bundles.
+const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(50);
+const URGENT_INTERVAL_PER_RANGE: Duration = Duration::from_micros(500);
+/// After this many repeats without an answer through a gateway, a relayer carries the notice too.
+const MAX_GATEWAY_ONLY_REPEATS: usize = 2;
+/// Likewise spaces its requests for the filter: by up to 5 s for the largest.
+const FILTER_INTERVAL_PER_BYTE: Duration = Duration::from_micros(14);
+const FILTER_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// An acknowledgement normally takes up to 3.6 s. The delivery report lists the pairs with an older range.
+const LATE_AGE: Duration = Duration::from_secs(5);
+/// With an older range the gateways are asked to examine this source, before `status` has to fail.
+const PROBLEM_AGE: Duration = Duration::from_secs(8);
 
-/// A call of `ExitHistory::find_epoch` for one subscription.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A call of `ExitHistory::find_epoch`.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Lookup {
     pub destination: ChainId,
     pub gap: Gap,
-    relayer: NodeId,
-    started_at: Instant,
-    path: DeliveryPath,
-    lag_count: u64,
 }
 
-#[derive(Default)]
+/// A destination's filter. Without `filter`, the cache was full, and the destination refuses on arrival.
+struct CachedFilter {
+    id: FilterId,
+    filter: Option<Arc<ExitFilter>>,
+}
+
 pub(super) struct PublisherState {
-    connections: BTreeMap<NodeId, Connection>,
-    pub index: ExitIndex,
-    /// The epochs younger than [`MIN_RESCAN_AGE`], each with its time, and the sum of their exits.
-    recent_epochs: VecDeque<(Instant, CertifiedExits)>,
-    recent_exit_count: usize,
-    /// How often published epochs were missed.
+    chain: ChainId,
+    generation: Generation,
+    registry: Arc<Registry>,
+    /// The factor by which the host's congestion lengthens timeouts.
+    pub stretch: f64,
+    pub routers: Routers,
+    /// Only the destinations with unacknowledged or held exits.
+    pairs: BTreeMap<ChainId, Pair>,
+    /// Only those that are not the default.
+    filters: BTreeMap<ChainId, CachedFilter>,
+    filter_cache: FilterCache,
+    /// The position after the last certified exit that is known here.
+    end: Position,
+    /// From this position on, `pairs` may lack exits, until the history has listed their destinations.
+    undiscovered_start: Option<Position>,
+    /// Those of the stored progress, until then.
+    restored_starts: Vec<(ChainId, Position)>,
+    /// Counts the times that epochs were missed, and the changes of the progress.
     lag_count: u64,
-}
+    pub change_count: u64,
+    next_revision: u64,
 
-#[derive(Default)]
-struct Connection {
-    /// By path.
-    tables: [SubscriptionTable; 2],
-    filters: FilterCache,
-    /// By destination, when fresh bundles were last repeated for a new subscription, and their end. They
-    /// are repeated once in [`MIN_RESCAN_AGE`], because they cost no look-up and so have no other bound.
-    fresh_ends: BTreeMap<ChainId, (Option<Instant>, Position)>,
-    outbox: VecDeque<(Publication, usize)>,
-    outbox_bytes: usize,
-}
+    tick_time: Option<Instant>,
+    pair_timers: BTreeSet<(Instant, ChainId)>,
+    /// The destinations that may need a look-up, by the time that their look-ups have taken.
+    lookup_queue: BTreeSet<(Duration, ChainId)>,
+    lookup_times: BTreeMap<ChainId, Duration>,
+    /// That of the last look-up that has started. No destination's is lower.
+    min_lookup_time: Duration,
+    running_lookups: BTreeSet<ChainId>,
 
-#[derive(Clone, Copy)]
-enum EpochOrigin {
-    /// It was certified at this time.
-    New(Instant),
-    Lookup(DeliveryPath),
+    pub requests: Vec<(NodeId, RouterRequest)>,
+    /// By router, and whether they are urgent.
+    pub messages: BTreeMap<(NodeId, bool), Vec<AddressedMessage>>,
 }
 
 impl PublisherState {
-    pub fn add_connection(&mut self, relayer: NodeId) {
-        self.connections.insert(relayer, Connection::default());
-    }
-
-    pub fn count_connections(&self) -> usize {
-        self.connections.len()
-    }
-
-    pub fn remove_connection(&mut self, relayer: NodeId) {
-        self.connections.remove(&relayer);
-    }
-
-    /// Ignores malformed subscriptions, and those of chain ids from `destination_limit` up.
-    pub fn apply_request(
-        &mut self,
-        relayer: NodeId,
-        request: PublisherRequest,
-        destination_limit: ChainId,
+    pub fn new(
+        (chain, generation): (ChainId, Generation),
+        registry: Arc<Registry>,
+        progress: DeliveryProgress,
+        first_revision: u64,
         now: Instant,
-    ) {
-        let Connection { tables, filters, .. } = self.get_connection(relayer);
-        // Without its filter, a destination refuses the exits on arrival.
-        let filters = request.filters.iter().take(destination_limit.0 as usize).map(|filter| {
-            filter.is_well_formed().then(|| filters.intern_filter(filter).unwrap_or_default())
-        });
-        let filters = Vec::from_iter(filters);
-        let table = &mut tables[DeliveryPath::Subscription as usize];
-        for destination in request.cancellations {
-            table.entries.remove(&destination);
+    ) -> Self {
+        // A recovery may have undone any acknowledged claim.
+        let progress = Some(progress).filter(|it| it.generation == generation).unwrap_or_default();
+        let mut state = Self {
+            chain,
+            generation,
+            registry: registry.clone(),
+            stretch: 1.0,
+            routers: Routers::default(),
+            pairs: BTreeMap::new(),
+            filters: BTreeMap::new(),
+            filter_cache: FilterCache::default(),
+            end: progress.end,
+            undiscovered_start: Some(progress.end),
+            restored_starts: progress.unacknowledged,
+            lag_count: 0,
+            change_count: 0,
+            next_revision: first_revision,
+            tick_time: None,
+            pair_timers: BTreeSet::new(),
+            lookup_queue: BTreeSet::new(),
+            lookup_times: BTreeMap::new(),
+            min_lookup_time: Duration::ZERO,
+            running_lookups: BTreeSet::new(),
+            requests: Vec::new(),
+            messages: BTreeMap::new(),
+        };
+        for (destination, held) in progress.held {
+            let pair = state.open_pair(destination, now);
+            pair.held = Some(held);
+            pair.is_filter_stale = held.filter_id != FilterId::default();
         }
-        let mut credited = BTreeSet::new();
-        for grant in request.grants {
-            if let Some((_, subscription)) = table.entries.get_mut(&grant.chain)
-                && subscription.id == grant.subscription_id
-            {
-                subscription.add_credit(grant.credit);
-                table.behind.insert(grant.chain);
-                credited.insert(grant.chain);
-            }
-        }
-        for forwarded in request.subscriptions {
-            if let Some(Some(filter)) = filters.get(forwarded.filter_index as usize)
-                && forwarded.subscription.is_well_formed()
-                && forwarded.destination < destination_limit
-            {
-                if forwarded.path == DeliveryPath::Subscription {
-                    credited.insert(forwarded.destination);
-                }
-                let table = &mut tables[forwarded.path as usize];
-                let entry = (filter.clone(), forwarded.subscription);
-                table.entries.insert(forwarded.destination, entry);
-                table.behind.insert(forwarded.destination);
-            }
-        }
-        self.send_recent_epochs(relayer, credited, now);
+        state.set_registry(registry, now);
+        state.schedule_tick(now);
+        state
     }
 
-    /// Lets the epochs that were certified just before `destinations` got credit overtake their backlogs.
-    fn send_recent_epochs(
-        &mut self,
-        relayer: NodeId,
-        mut destinations: BTreeSet<ChainId>,
+    fn open_pair(&mut self, destination: ChainId, now: Instant) -> &mut Pair {
+        self.schedule_tick(now);
+        self.pairs.entry(destination).or_insert_with(|| {
+            self.next_revision = self.next_revision.wrapping_add(1 << 32);
+            let mut pair = Pair::default();
+            pair.revision = self.next_revision;
+            pair
+        })
+    }
+
+    fn schedule_tick(&mut self, now: Instant) {
+        let time = now + TICK_INTERVAL;
+        self.tick_time = Some(self.tick_time.map_or(time, |scheduled| scheduled.min(time)));
+    }
+
+    pub fn set_registry(&mut self, registry: Arc<Registry>, now: Instant) {
+        let listed_count = registry.get_listed_tokens().len() as u64;
+        self.registry = registry;
+        self.modify_pairs(now, |pair| {
+            let count = pair.held.and_then(|held| held.listed_token_count);
+            if count.is_some_and(|count| count < listed_count) {
+                pair.release_held(now);
+            }
+        });
+    }
+
+    fn modify_pairs(&mut self, now: Instant, modify: impl Fn(&mut Pair)) {
+        self.pairs.values_mut().for_each(modify);
+        for destination in Vec::from_iter(self.pairs.keys().copied()) {
+            self.advance_pair(destination, now);
+        }
+    }
+
+    /// Returns `None` while `pairs` may lack exits.
+    pub fn get_progress(&self) -> Option<DeliveryProgress> {
+        let pairs = || self.pairs.iter().map(|(destination, pair)| (*destination, pair));
+        self.undiscovered_start.is_none().then(|| DeliveryProgress {
+            generation: self.generation,
+            end: self.end,
+            unacknowledged: Vec::from_iter(
+                pairs().filter_map(|(chain, pair)| Some((chain, pair.get_first_position()?))),
+            ),
+            held: pairs().filter_map(|(chain, pair)| Some((chain, pair.held?))).collect(),
+        })
+    }
+
+    /// Lists the active destinations with a range of at least `min_age`.
+    fn iterate_late_pairs(
+        &self,
+        min_age: Duration,
         now: Instant,
-    ) {
-        self.expire_recent_epochs(now);
-        let connection = self.connections.get_mut(&relayer).expect("the connection was added");
-        let entries = &connection.tables[DeliveryPath::Subscription as usize].entries;
-        destinations.retain(|destination| {
-            let get_end = |path| self.index.get_exit_end(*destination, path, now);
-            entries.get(destination).is_some_and(|(_, subscription)| {
-                Some(subscription.get_position()) < get_end(DeliveryPath::Rescan)
-                    && Some(subscription.fresh_position) < get_end(DeliveryPath::Subscription)
-            })
-        });
-        for (_, certified) in self.recent_epochs.iter().take_while(|_| !destinations.is_empty()) {
-            let mut runs = list_exit_runs(&certified.log);
-            runs.retain(|run| destinations.contains(&run.destination));
-            connection.send_runs(relayer, certified, &runs, EpochOrigin::New(now), &mut self.index);
-        }
+    ) -> impl Iterator<Item = LatePair> {
+        self.pairs.iter().filter_map(move |(&destination, pair)| {
+            let is_late = pair.get_max_age(LATE_AGE, now)? >= min_age
+                && self.registry.get_chain(destination)?.is_active;
+            let (start, revision) = (pair.get_first_position()?, pair.revision);
+            is_late.then_some(LatePair { destination, start, revision })
+        })
     }
 
-    fn expire_recent_epochs(&mut self, now: Instant) {
-        while let Some((time, certified)) = self.recent_epochs.front()
-            && (*time + MIN_RESCAN_AGE <= now || self.recent_exit_count > MAX_RECENT_EXITS)
-        {
-            self.recent_exit_count -= certified.log.get_exits().len();
-            self.recent_epochs.pop_front();
-        }
+    pub fn list_late_pairs(&self, now: Instant) -> Vec<LatePair> {
+        self.iterate_late_pairs(LATE_AGE, now).collect()
     }
 
-    /// Handles the next certified epoch.
-    pub fn publish_epoch(&mut self, certified: &CertifiedExits, now: Instant) {
-        if certified.certificate.inclusion.is_over_quota {
-            return;
-        }
-        self.recent_epochs.push_back((now, certified.clone()));
-        self.recent_exit_count += certified.log.get_exits().len();
-        self.expire_recent_epochs(now);
-        let mut runs = list_exit_runs(&certified.log);
-        for run in &mut runs {
-            self.index.add_published_count(run.destination, run.exits.len());
-            run.previous_end =
-                self.index.record_exits(run.destination, run.previous_end, run.get_end(), now);
-        }
-        for (relayer, connection) in &mut self.connections {
-            connection.send_runs(
-                *relayer,
-                certified,
-                &runs,
-                EpochOrigin::New(now),
-                &mut self.index,
-            );
-        }
+    pub fn count_pairs(&self) -> usize {
+        self.pairs.len()
     }
 
     /// Handles the loss of some certified epochs.
     pub fn record_lag(&mut self) {
         self.lag_count += 1;
-        self.index.forget_exit_ends();
-        for connection in self.connections.values_mut() {
-            let table = &mut connection.tables[DeliveryPath::Subscription as usize];
-            table.behind.extend(table.entries.keys());
-        }
+        self.undiscovered_start.get_or_insert(self.end);
     }
 
-    /// Returns the last range that each destination's filter has refused, if a subscription still has that
-    /// filter. Otherwise the destination's policy may have changed.
-    pub fn list_held_ranges(&self) -> Vec<(ChainId, Gap)> {
-        let ranges = self.index.list_last_empty_ranges().filter(|(destination, filter, _)| {
-            self.connections.values().any(|connection| {
-                let entries = &connection.tables[DeliveryPath::Subscription as usize].entries;
-                entries.get(destination).is_some_and(|(current, _)| current == *filter)
-            })
-        });
-        ranges.map(|(destination, _, range)| (destination, range)).collect()
+    /// Returns the position from which the history has to list destinations, and a token for the result.
+    pub fn get_discovery(&self) -> Option<(Position, u64)> {
+        Some((self.undiscovered_start?, self.lag_count))
     }
 
-    pub fn has_message(&self, relayer: NodeId) -> bool {
-        !self.connections[&relayer].outbox.is_empty()
-    }
-
-    pub fn take_message(&mut self, relayer: NodeId) -> Option<Publication> {
-        let connection = self.get_connection(relayer);
-        let (message, size_bytes) = connection.outbox.pop_front()?;
-        connection.outbox_bytes -= size_bytes;
-        Some(message)
-    }
-
-    pub fn has_progress(&self, relayer: NodeId) -> bool {
-        let table = &self.connections[&relayer].tables[DeliveryPath::Rescan as usize];
-        !table.unsent_progress.is_empty()
-    }
-
-    /// Queues the rescans' progress behind their bundles.
-    pub fn queue_progress(&mut self, relayer: NodeId) {
-        let connection = self.get_connection(relayer);
-        let table = &mut connection.tables[DeliveryPath::Rescan as usize];
-        let progress = std::mem::take(&mut table.unsent_progress).into_values().collect();
-        let message = Publication::Progress(progress);
-        let size_bytes = measure_encoding(&message);
-        connection.queue_message(message, size_bytes);
-    }
-
-    /// Once [`Self::take_lookup`] has returned `None`, this is false until the state changes.
-    pub fn may_need_lookup(&self, relayer: NodeId, path: DeliveryPath) -> bool {
-        self.connections.get(&relayer).is_some_and(|connection| connection.may_need_lookup(path))
-    }
-
-    pub fn take_lookup(
+    pub fn complete_discovery(
         &mut self,
-        relayer: NodeId,
-        path: DeliveryPath,
+        (start, lag_count): (Position, u64),
+        (end, destinations): (Position, Vec<ChainId>),
         now: Instant,
-    ) -> Option<Lookup> {
-        let connection = self.connections.get_mut(&relayer);
-        let connection = connection.filter(|connection| connection.may_need_lookup(path))?;
-        let table = &mut connection.tables[path as usize];
-        let (destination, gap) = table.find_lookup(path, &self.index, now)?;
-        Some(Lookup { destination, gap, relayer, path, lag_count: self.lag_count, started_at: now })
-    }
-
-    /// Lets other destinations' look-ups run while `lookup` goes on. Its time so far is all that it is charged.
-    pub fn defer_lookup(&mut self, lookup: Lookup, now: Instant) {
-        if let Some(connection) = self.connections.get_mut(&lookup.relayer) {
-            let table = &mut connection.tables[lookup.path as usize];
-            table.charge_lookup(lookup.destination, now - lookup.started_at);
-            table.waiting.insert(lookup.destination);
-        }
-    }
-
-    /// The subscription may have been replaced, and epochs published, since `lookup` was taken.
-    pub fn complete_lookup(&mut self, lookup: Lookup, found: Option<CertifiedExits>, now: Instant) {
-        let Lookup { destination, gap: Gap { start: from, end }, relayer, path, .. } = lookup;
-        if let Some(connection) = self.connections.get_mut(&relayer) {
-            let table = &mut connection.tables[path as usize];
-            if table.waiting.remove(&destination) {
-                table.behind.insert(destination);
-            } else {
-                table.charge_lookup(destination, now - lookup.started_at);
+    ) {
+        let mut starts = BTreeMap::from_iter(destinations.into_iter().map(|it| (it, start)));
+        starts.extend(std::mem::take(&mut self.restored_starts));
+        for (destination, start) in starts {
+            if !self.registry.lacks_replicas(destination) {
+                self.open_pair(destination, now).add_unknown(Gap { start, end }, now);
+                self.advance_pair(destination, now);
             }
         }
-        let Some(certified) = found else {
-            if end != Gap::OPEN_END {
-                let table = self
-                    .connections
-                    .get_mut(&relayer)
-                    .map(|connection| &mut connection.tables[path as usize]);
-                if let Some((_, subscription)) =
-                    table.and_then(|table| table.entries.get_mut(&destination))
-                    && subscription.get_position() >= from
-                {
-                    subscription.advance_to(end);
+        self.end = self.end.max(end);
+        self.undiscovered_start = (lag_count != self.lag_count).then_some(end.max(start));
+        self.change_count += 1;
+    }
+
+    /// Handles the next certified epoch.
+    pub fn publish_epoch(
+        &mut self,
+        certified: &CertifiedExits,
+        durations: SourceDurations,
+        now: Instant,
+    ) {
+        let Some(last) = certified.log.get_exits().last() else { return };
+        self.end = self.end.max(last.position.next());
+        self.change_count += 1;
+        if certified.certificate.inclusion.is_over_quota {
+            return;
+        }
+        let mut bundles = BTreeMap::new();
+        for run in iterate_exit_runs(&certified.log) {
+            if !run.automatic_exits.is_empty() && !self.registry.lacks_replicas(run.destination) {
+                let bounds = self.open_pair(run.destination, now).add_run(&run, now);
+                if !self.select_bundles((certified, &run), bounds, None, &mut bundles, now) {
+                    self.advance_pair(run.destination, now);
                 }
-            } else if lookup.lag_count == self.lag_count {
-                self.index.record_history_end(destination, from);
+            }
+        }
+        self.push_bundles(certified, durations, bundles, now);
+    }
+
+    /// Adds the unsent exits in `bounds` to `bundles`, and returns whether none is left. `is_backlog` is
+    /// `None` for a new epoch.
+    fn select_bundles(
+        &mut self,
+        (certified, run): (&CertifiedExits, &ExitRun),
+        mut bounds: Gap,
+        is_backlog: Option<bool>,
+        bundles: &mut BTreeMap<NodeId, Vec<PushedBundle>>,
+        now: Instant,
+    ) -> bool {
+        let (destination, window) = (run.destination, self.compute_window());
+        let pair = self.pairs.get_mut(&destination).expect("the caller has found the pair");
+        let (max_bytes, credit_limit) = match is_backlog {
+            None => (MAX_UNRECEIPTED_BYTES, window),
+            Some(it) => (MAX_UNRECEIPTED_LOOKUP_BYTES, pair.compute_lookup_credit(it, window)),
+        };
+        let relayer = self.routers.select_relayer(destination, max_bytes, now);
+        let Some(relayer) = relayer.filter(|_| !pair.is_filter_stale) else { return false };
+        let (cached, mut fallback) = (self.filters.get(&destination), ExitFilter::default());
+        if cached.is_some_and(|cached| cached.filter.is_none()) {
+            let tokens = run.automatic_exits.iter().map(|exit| exit.payment.token);
+            fallback.accepted_tokens = Some(tokens.collect());
+        }
+        let selection = Selection {
+            filter: cached.and_then(|cached| cached.filter.as_deref()).unwrap_or(&fallback),
+            filter_id: cached.map(|cached| cached.id).unwrap_or_default(),
+            listed_tokens: self.registry.get_listed_tokens(),
+            relayer,
+            credit_limit,
+        };
+        while bounds.start < bounds.end
+            && let Some(exits) = pair.take_bundle(run, &mut bounds, &selection, now)
+        {
+            let body = match exits.is_empty() {
+                true => Vec::new(),
+                false => {
+                    encode(&BundleBody { exit_proof: certified.log.prove_exits(&exits), exits })
+                }
+            };
+            let bundle =
+                PushedBundle { destination, filter_id: selection.filter_id, body: body.into() };
+            bundles.entry(relayer).or_default().push(bundle);
+        }
+        bounds.start >= bounds.end
+    }
+
+    fn push_bundles(
+        &mut self,
+        CertifiedExits { certificate, .. }: &CertifiedExits,
+        source_durations: SourceDurations,
+        bundles: BTreeMap<NodeId, Vec<PushedBundle>>,
+        now: Instant,
+    ) {
+        if bundles.is_empty() {
+            return;
+        }
+        let (source, inclusion) =
+            (certificate.header.compute_summary(), certificate.inclusion.clone());
+        let context = encode(&EpochContext { source, inclusion, source_durations }).into();
+        for (relayer, bundles) in bundles {
+            for (request, size_bytes) in build_pushes(&context, bundles) {
+                self.routers.record_push(relayer, size_bytes, self.stretch, now);
+                self.requests.push((relayer, request));
+            }
+        }
+    }
+
+    fn compute_window(&self) -> u64 {
+        compute_credit_window(&self.registry, self.chain)
+    }
+
+    /// Starts whatever the pair can do now, and removes it if nothing is left.
+    fn advance_pair(&mut self, destination: ChainId, now: Instant) {
+        let Some(pair) = self.pairs.get_mut(&destination) else { return };
+        if pair.is_empty() {
+            self.pairs.remove(&destination);
+            if let Some(time) = self.lookup_times.remove(&destination) {
+                self.lookup_queue.remove(&(time, destination));
+            }
+            if self.pairs.is_empty() && self.routers.count_connected_relayers() > 0 {
+                self.tick_time = None;
             }
             return;
-        };
-        let inclusion = &certified.certificate.inclusion;
-        assert!(!inclusion.is_over_quota, "find_epoch returned an epoch that is over quota");
-        let mut runs = list_exit_runs(&certified.log);
-        let run = runs.iter_mut().find(|run| run.destination == destination);
-        let run = run.expect("find_epoch returns an epoch with an exit to the destination");
-        run.previous_end = run.previous_end.min(from);
-
-        // Every subscription that has reached this epoch shares the look-up. A rescan does not: its
-        // destination is normally the only one that lacks exits of this epoch.
-        if path == DeliveryPath::Subscription {
-            for (relayer, connection) in &mut self.connections {
-                connection.send_runs(
-                    *relayer,
-                    &certified,
-                    &runs,
-                    EpochOrigin::Lookup(path),
-                    &mut self.index,
-                );
+        }
+        let has_ranges = pair.get_first_position().is_some();
+        let find_relayer = |routers: &Routers| routers.select_relayer(destination, usize::MAX, now);
+        if pair.is_filter_stale
+            && has_ranges
+            && let Some(relayer) = find_relayer(&self.routers)
+        {
+            match pair.filter_request.map(|(_, time)| time + FILTER_REQUEST_INTERVAL) {
+                Some(time) if time > now => _ = self.pair_timers.insert((time, destination)),
+                _ => {
+                    pair.filter_request = Some((relayer, now));
+                    self.requests.push((relayer, RouterRequest::GetFilter(destination)));
+                }
             }
-        } else if let Some(connection) = self.connections.get_mut(&relayer) {
-            let exit_end = self.index.get_exit_end(destination, path, now);
-            if exit_end.is_some_and(|end| end <= run.exits[0].position) {
-                connection.tables[path as usize].entries.remove(&destination);
+        }
+        if pair.has_suspect_range()
+            && let Some(relayer) = find_relayer(&self.routers)
+        {
+            match pair.next_urgent_time {
+                Some(time) if time > now => _ = self.pair_timers.insert((time, destination)),
+                _ => {
+                    pair.notice_relayers[0] = Some(relayer);
+                    let ranges = pair.take_urgent_notice(now);
+                    let interval =
+                        MIN_URGENT_INTERVAL + URGENT_INTERVAL_PER_RANGE * ranges.len() as u32;
+                    pair.next_urgent_time = Some(now + interval);
+                    let message = PeerMessage::Notice(ranges);
+                    let message =
+                        AddressedMessage { recipient: destination, is_watching: true, message };
+                    self.messages.entry((relayer, true)).or_default().push(message);
+                }
             }
-            runs.retain(|run| run.destination == destination);
-            connection.send_runs(
-                relayer,
-                &certified,
-                &runs,
-                EpochOrigin::Lookup(path),
-                &mut self.index,
-            );
+        }
+        if let Some(time) = pair.get_resend_time(now) {
+            self.pair_timers.insert((time, destination));
+        } else if self.find_lookup(destination, now).is_some() {
+            let time = self.lookup_times.entry(destination).or_default();
+            self.lookup_queue.remove(&(*time, destination));
+            *time = self.min_lookup_time.max(*time);
+            self.lookup_queue.insert((*time, destination));
+        }
+        if has_ranges {
+            self.schedule_tick(now);
         }
     }
 
-    fn get_connection(&mut self, relayer: NodeId) -> &mut Connection {
-        self.connections.get_mut(&relayer).expect("the connection was added")
+    fn find_lookup(&self, destination: ChainId, now: Instant) -> Option<Lookup> {
+        let pair = self.pairs.get(&destination)?;
+        if pair.is_filter_stale
+            || pair.get_resend_time(now).is_some()
+            || self.running_lookups.contains(&destination)
+        {
+            return None;
+        }
+        let gap = pair.find_lookup(self.compute_window(), now)?;
+        self.routers.select_relayer(destination, MAX_UNRECEIPTED_LOOKUP_BYTES, now)?;
+        Some(Lookup { destination, gap })
     }
-}
 
-impl Connection {
-    fn may_need_lookup(&self, path: DeliveryPath) -> bool {
-        self.outbox_bytes < MAX_LOOKUP_OUTBOX_BYTES && !self.tables[path as usize].behind.is_empty()
+    pub fn may_need_lookup(&self) -> bool {
+        !self.lookup_queue.is_empty()
     }
 
-    fn send_runs(
+    pub fn take_lookup(&mut self, now: Instant) -> Option<Lookup> {
+        loop {
+            let (time, destination) = self.lookup_queue.pop_first()?;
+            if let Some(lookup) = self.find_lookup(destination, now) {
+                self.min_lookup_time = self.min_lookup_time.max(time);
+                self.running_lookups.insert(destination);
+                return Some(lookup);
+            }
+        }
+    }
+
+    /// Every destination that has unsent exits in the epoch shares the look-up.
+    pub fn complete_lookup(
         &mut self,
-        relayer: NodeId,
-        certified: &CertifiedExits,
-        runs: &[ExitRun],
-        origin: EpochOrigin,
-        index: &mut ExitIndex,
+        Lookup { destination, gap }: Lookup,
+        found: Option<(CertifiedExits, SourceDurations)>,
+        duration: Duration,
+        now: Instant,
     ) {
-        let path = match origin {
-            EpochOrigin::New(_) => DeliveryPath::Subscription,
-            EpochOrigin::Lookup(path) => path,
-        };
-        let table = &mut self.tables[path as usize];
-        let mut bundles = Vec::new();
-        for run in runs {
-            let Some((filter, subscription)) = table.entries.get_mut(&run.destination) else {
-                continue;
-            };
-            let start = subscription.get_position();
-            let reserved_credit = match origin {
-                EpochOrigin::New(_) => 0,
-                EpochOrigin::Lookup(_) => {
-                    compute_reserved_credit(subscription, (run.destination, path), index)
-                }
-            };
-            let capacity = subscription.get_bundle_capacity(reserved_credit);
-            if start >= run.get_end() || capacity == 0 {
-                continue;
-            }
-            if start < run.previous_end || self.outbox_bytes >= MAX_OUTBOX_BYTES {
-                table.behind.insert(run.destination);
-                // While a backlog lasts that was once seconds old, one bundle of each epoch overtakes it.
-                if let EpochOrigin::New(now) = origin
-                    && self.outbox_bytes < MAX_OUTBOX_BYTES
-                    && (start < subscription.fresh_position
-                        || Some(start)
-                            < index.get_exit_end(run.destination, DeliveryPath::Rescan, now))
-                {
-                    let (repeated_at, fresh_end) =
-                        self.fresh_ends.entry(run.destination).or_insert((None, Position(0)));
-                    // A successor lacks what went to the previous sequencer.
-                    if subscription.fresh_position < *fresh_end
-                        && repeated_at.is_none_or(|time| time + MIN_RESCAN_AGE <= now)
-                    {
-                        (*repeated_at, *fresh_end) = (Some(now), Position(0));
-                    }
-                    subscription.fresh_position = subscription.fresh_position.max(*fresh_end);
-                    bundles.extend(run.take_bundle(
-                        &certified.log,
-                        filter,
-                        subscription,
-                        capacity,
-                        true,
-                    ));
-                    *fresh_end = subscription.fresh_position;
-                }
-                continue;
-            }
-            let bundle_count = bundles.len();
-            run.append_bundles(&certified.log, filter, subscription, reserved_credit, &mut bundles);
-            if bundles.len() == bundle_count {
-                let mut exits = run.get_exits_from(start).iter();
-                let accepted = exits.find(|exit| filter.accepts_payment(&exit.payment));
-                let end = accepted.map_or(run.get_end(), |exit| exit.position);
-                index.record_empty_range((relayer, run.destination), filter, start, end);
-            }
+        self.running_lookups.remove(&destination);
+        self.lookup_times.entry(destination).and_modify(|time| *time += duration);
+        self.change_count += 1;
+        let runs = Vec::from_iter(found.iter().flat_map(|(it, _)| iterate_exit_runs(&it.log)));
+        let own_run = runs.iter().find(|run| run.destination == destination);
+        if let Some(pair) = self.pairs.get_mut(&destination) {
+            let end = own_run.map_or(gap.end, |run| run.range.start);
+            assert_eq!(own_run.is_some(), found.is_some(), "the epoch has the destination's exit");
+            pair.remove_unsent(Gap { start: gap.start, end: end.max(gap.start) });
         }
-        // A subscription that stopped before a manual exit could not tell that a later epoch is its
-        // next, and would need a look-up of its own for every epoch.
-        for (destination, range) in list_manual_ranges(&certified.log) {
-            if let Some((_, subscription)) = table.entries.get_mut(&destination)
-                && (range.start..range.end).contains(&subscription.get_position())
-            {
-                subscription.advance_to(range.end);
+        if let Some((certified, durations)) = &found {
+            assert!(!certified.certificate.inclusion.is_over_quota, "the epoch is deliverable");
+            let mut bundles = BTreeMap::new();
+            for run in &runs {
+                let pair = self.pairs.get(&run.destination);
+                let pair = pair.filter(|pair| pair.get_resend_time(now).is_none());
+                if let Some(is_backlog) = pair.and_then(|pair| pair.is_backlog(run.range, now)) {
+                    self.select_bundles(
+                        (certified, run),
+                        run.range,
+                        Some(is_backlog),
+                        &mut bundles,
+                        now,
+                    );
+                    self.advance_pair(run.destination, now);
+                }
             }
+            self.push_bundles(certified, *durations, bundles, now);
         }
-        for (message, size_bytes) in build_messages(certified, path, bundles) {
-            self.queue_message(Publication::Exits(Box::new(message)), size_bytes);
+        self.advance_pair(destination, now);
+    }
+
+    pub fn set_connected(&mut self, router: NodeId, is_connected: bool, now: Instant) {
+        let is_first_gateway = self.routers.gateways.is_empty();
+        self.routers.set_connected(router, is_connected);
+        match (router, is_connected) {
+            (NodeId::Relayer(_), true) => self.modify_pairs(now, |_| {}),
+            (NodeId::Relayer(_), false) => self.modify_pairs(now, |it| it.suspect_ranges(router)),
+            // The gateway has forgotten the notices in its queues, and who watches whom.
+            _ if !is_connected || is_first_gateway => {
+                self.pairs.values_mut().for_each(|pair| pair.is_repeat_due = true);
+            }
+            _ => {}
+        }
+        self.schedule_tick(now);
+    }
+
+    pub fn record_receipts(&mut self, router: NodeId, receipt_count: u32, now: Instant) {
+        if self.routers.record_message(router, receipt_count, self.stretch, now) {
+            self.modify_pairs(now, |_| {});
+        }
+        if self.routers.take_recovery(router) {
+            self.modify_pairs(now, |pair| pair.void_notices(router));
         }
     }
 
-    fn queue_message(&mut self, message: Publication, size_bytes: usize) {
-        self.outbox.push_back((message, size_bytes));
-        self.outbox_bytes += size_bytes;
+    /// Handles an item from or about `destination`. A [`PeerMessage`] is well formed.
+    pub fn handle_item(
+        &mut self,
+        router: NodeId,
+        destination: ChainId,
+        item: RouterItem,
+        now: Instant,
+    ) {
+        let cached_id = self.filters.get(&destination).map(|it| it.id).unwrap_or_default();
+        let is_gateway = matches!(router, NodeId::Gateway(_));
+        // A relayer's word only ever causes notices and repeated bundles.
+        let is_credible = is_gateway || self.routers.gateways.is_empty();
+        let Some(pair) = self.pairs.get_mut(&destination) else { return };
+        let may_answer = is_gateway || pair.notice_relayers.contains(&Some(router));
+        let mut lossy_relayers = BTreeSet::new();
+        match item {
+            RouterItem::Message(PeerMessage::Missing(missing, filter_id)) if may_answer => {
+                pair.is_filter_stale |= filter_id != cached_id;
+                lossy_relayers = pair.record_missing(&missing, true, now);
+            }
+            RouterItem::Message(PeerMessage::Rejected(range)) if is_gateway => {
+                lossy_relayers = pair.record_missing(&[range], false, now);
+            }
+            RouterItem::Message(PeerMessage::Committed(ranges)) => {
+                pair.record_unconfirmed(&ranges, router, now);
+            }
+            RouterItem::Message(PeerMessage::Acknowledgement(acknowledgement))
+                if may_answer && acknowledgement.generation == self.generation =>
+            {
+                let Acknowledgement { claimed, filter_id, is_truncated, .. } = acknowledgement;
+                pair.reset_repeats();
+                pair.is_repeat_due |= is_truncated;
+                if is_gateway {
+                    pair.remove_claimed(&claimed, now);
+                    pair.unconfirmed_count = 0;
+                    self.change_count += 1;
+                } else {
+                    pair.record_unconfirmed(&claimed, router, now);
+                }
+                // Until a gateway has answered, a relayer's word is better than none.
+                if is_credible || pair.unconfirmed_count >= MAX_GATEWAY_ONLY_REPEATS {
+                    let is_held_current = pair.held.is_none_or(|held| held.filter_id == filter_id);
+                    pair.is_held_confirmed = is_held_current && is_gateway;
+                    if !is_held_current {
+                        pair.release_held(now);
+                    }
+                    pair.is_filter_stale = filter_id != cached_id;
+                    if is_held_current && !pair.is_filter_stale {
+                        pair.filter_mismatch_count = 0;
+                    } else if pair.get_first_position().is_some() {
+                        // The relayer has given no filter, or a wrong one.
+                        pair.filter_mismatch_count += 1;
+                        let request =
+                            pair.filter_request.filter(|_| pair.filter_mismatch_count > 1);
+                        if let Some((relayer, _)) = request {
+                            self.routers.record_loss(relayer, destination, now);
+                        }
+                    }
+                }
+            }
+            RouterItem::Unreachable if !is_gateway => {
+                self.routers.set_reachable(router, destination, false, now);
+                pair.suspect_ranges(router);
+                if pair.notice_relayers[0] == Some(router) {
+                    pair.suspect_noticed_ranges();
+                }
+                pair.filter_request.take_if(|(relayer, _)| *relayer == router);
+            }
+            RouterItem::Subscribed(_) if is_gateway => {
+                pair.reset_repeats();
+                pair.is_repeat_due = true;
+                self.schedule_tick(now);
+            }
+            RouterItem::Subscribed(filter_id) => {
+                self.routers.set_reachable(router, destination, true, now);
+                pair.reset_repeats();
+                pair.suspect_ranges(router);
+                if pair.notice_relayers[0] == Some(router) {
+                    pair.suspect_noticed_ranges();
+                }
+                if self.routers.select_relayer(destination, usize::MAX, now) == Some(router) {
+                    pair.is_filter_stale |= filter_id != cached_id;
+                    if pair.held.is_some_and(|held| held.filter_id != filter_id) {
+                        pair.release_held(now);
+                    }
+                }
+            }
+            RouterItem::Filter(filter)
+                if pair.is_filter_stale
+                    && pair.filter_request.is_some_and(|(relayer, _)| relayer == router)
+                    && filter.is_well_formed() =>
+            {
+                let id = filter.compute_id();
+                let delay = FILTER_INTERVAL_PER_BYTE * measure_encoding(&filter) as u32;
+                pair.filter_request = Some((router, now + delay));
+                pair.is_filter_stale = false;
+                if pair.held.is_some_and(|held| held.filter_id != id) {
+                    pair.release_held(now);
+                }
+                self.cache_filter(destination, id, &filter);
+            }
+            _ => return,
+        }
+        for relayer in lossy_relayers.into_iter().filter(|_| is_credible) {
+            self.routers.record_loss(relayer, destination, now);
+        }
+        self.advance_pair(destination, now);
+    }
+
+    fn cache_filter(&mut self, destination: ChainId, id: FilterId, filter: &Arc<ExitFilter>) {
+        self.filters.remove(&destination);
+        if id != FilterId::default() {
+            let filter = self.filter_cache.intern_filter(id, filter).or_else(|| {
+                self.filters.retain(|chain, _| self.pairs.contains_key(chain));
+                self.filter_cache.intern_filter(id, filter)
+            });
+            self.filters.insert(destination, CachedFilter { id, filter });
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let pair_time = self.pair_timers.first().map(|(time, _)| *time);
+        [self.tick_time, pair_time, self.routers.get_receipt_deadline()].into_iter().flatten().min()
+    }
+
+    pub fn handle_deadline(&mut self, now: Instant) {
+        while let Some(relayer) = self.routers.take_silent_relayer(now) {
+            if self.routers.has_responsive_relayer() {
+                self.modify_pairs(now, |pair| pair.suspect_ranges(relayer));
+            }
+        }
+        while let Some(&(_, destination)) = self.pair_timers.first().filter(|it| it.0 <= now) {
+            self.pair_timers.pop_first();
+            self.advance_pair(destination, now);
+        }
+        if self.tick_time.take_if(|time| *time <= now).is_some() {
+            self.send_periodic_notices(now);
+        }
+    }
+
+    fn send_periodic_notices(&mut self, now: Instant) {
+        self.routers.remove_expired_entries(now);
+        let min_age = MIN_NOTICE_AGE.mul_f64(self.stretch).min(MAX_NOTICE_AGE);
+        // A silent relayer may only be slow. If another one works, an urgent notice has gone through that.
+        let get_min_age = |it| if self.routers.is_silent(it) { MAX_NOTICE_AGE } else { min_age };
+        let gateways = &self.routers.gateways;
+        for (&recipient, pair) in &mut self.pairs {
+            pair.merge_backlog(now);
+            let notice = pair.take_periodic_notice(get_min_age, !gateways.is_empty(), now);
+            let Some((ranges, is_repeat)) = notice else { continue };
+            let attempt = pair.unconfirmed_count;
+            let gateway = attempt.checked_rem(gateways.len()).map(|index| gateways[index]);
+            // The first attempt goes to another relayer than the bundles did.
+            pair.notice_relayers[1] = (gateway.is_none() || attempt >= MAX_GATEWAY_ONLY_REPEATS)
+                .then(|| self.routers.rotate_relayers(recipient, attempt + 1, now))
+                .flatten();
+            let is_watching = is_repeat || pair.held.is_some() || pair.is_filter_stale;
+            let message =
+                AddressedMessage { recipient, is_watching, message: PeerMessage::Notice(ranges) };
+            for router in gateway.into_iter().chain(pair.notice_relayers[1]) {
+                self.messages.entry((router, false)).or_default().push(message.clone());
+            }
+        }
+        let lacks_relayer = self.routers.count_connected_relayers() == 0;
+        if lacks_relayer || self.iterate_late_pairs(PROBLEM_AGE, now).next().is_some() {
+            self.requests.extend(gateways.iter().map(|it| (*it, RouterRequest::ReportProblem)));
+        }
+        self.modify_pairs(now, |_| {});
+        let filter_times = self.pairs.values().filter_map(|pair| pair.get_filter_notice_time(now));
+        let times = filter_times.chain(self.tick_time).chain(lacks_relayer.then_some(now));
+        self.tick_time = times.min().map(|time| time.max(now + TICK_INTERVAL));
     }
 }

@@ -24,7 +24,7 @@ const MAX_HOSTS: usize = 1_024;
 const CORES_PER_CHECKER: usize = 16;
 /// More gateways split each chain's operations into more and smaller calls.
 const CORES_PER_GATEWAY: usize = 16;
-/// Every relayer subscribes to every chain, so there are few.
+/// Every sequencer connects to every relayer, so there are few.
 const CORES_PER_RELAYER: usize = 32;
 
 #[derive(Clone, Debug)]

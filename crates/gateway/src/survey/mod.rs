@@ -1,11 +1,12 @@
 //! Finds the automatic exits that wait for their credit, without relying on a relayer.
 //!
-//! An exit counts only with a valid claim proof, and its age is that of its checkpoint, so a source
+//! Each source reports its late pairs. An exit counts only with a valid claim proof, and its age is that of its checkpoint, so a source
 //! can invent neither. Whether it is claimed or held is the destination's answer.
 
 mod planner;
+mod problem_chains;
+mod reports;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,12 +22,14 @@ use buttonwood_protocol::{
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::planner::{Finding, Planner, Probe, Reports};
+use self::planner::{Finding, Planner, Probe};
+use self::problem_chains::ProblemChains;
+use self::reports::Reports;
 use crate::gateway::Gateway;
 
-/// A survey's interval grows with the network, so a gateway asks for 50 reports a second at most.
-const INTERVAL_PER_CHAIN: Duration = Duration::from_millis(20);
-const MIN_INTERVAL: Duration = Duration::from_secs(1);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// A younger exit is on its way.
+const MIN_UNDELIVERED_AGE_MS: u64 = 2_500;
 /// Covers a failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A probe starts no further bundle after this time, and the next survey continues it.
@@ -37,12 +40,15 @@ const MIN_LOG_INTERVAL: Duration = Duration::from_secs(60);
 type ProbeResult<T> = Result<T, ChainId>;
 
 pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
-    let mut planners = [Planner::default(), Planner::new_before_cursor()];
+    let context = gateway.backend.get_hub_context().expect("only a gateway surveys");
+    let mut problem_chains = ProblemChains::start(context);
+    let (mut reports, mut planner) = (Reports::default(), Planner::default());
     let cache = CheckpointCache::default();
     let mut log_times = Vec::new();
     loop {
         let started_at = Instant::now();
-        let survey = gateway.survey_deliveries(&mut planners, &cache).await;
+        reports.add_problem_chains(problem_chains.fetch_chains().await);
+        let survey = gateway.survey_deliveries(&mut reports, &mut planner, &cache).await;
         log_times.retain(|(_, time)| *time + MIN_LOG_INTERVAL > started_at);
         for problem in survey.list_problems(|_| true) {
             if log_times.iter().all(|(kind, _)| *kind != problem.kind) {
@@ -51,49 +57,30 @@ pub(crate) async fn run_surveys(gateway: Arc<Gateway>) {
             }
         }
         gateway.survey.send_replace(Some(survey));
-        let interval = INTERVAL_PER_CHAIN * gateway.backend.get_registry().get_chain_count();
-        sleep_until(started_at + interval.max(MIN_INTERVAL)).await;
+        sleep_until(started_at + SURVEY_INTERVAL).await;
     }
 }
 
 impl Gateway {
     async fn survey_deliveries(
         &self,
-        planners: &mut [Planner; 2],
+        reports: &mut Reports,
+        planner: &mut Planner,
         cache: &CheckpointCache,
     ) -> DeliverySurvey {
         let registry = self.backend.get_registry();
         let chain_count = registry.get_chain_count();
-        let chains = Vec::from_iter((0..chain_count).map(ChainId).filter(|chain| {
-            !registry.lacks_replicas(*chain)
-                && registry.get_chain(*chain).is_some_and(|record| record.is_active)
-        }));
-        let calls = chains.iter().map(|chain| async {
-            let report = self.ask_sequencer(*chain, GetDeliveryReport).await.ok()?;
-            let lengths = [
-                report.cursors.len(),
-                report.exit_ends.len(),
-                report.held_ranges.len(),
-                report.unscanned_positions.len(),
-            ];
-            // The chain may know a later registry.
-            lengths.iter().all(|length| *length <= 2 * chain_count as usize + 256).then_some(report)
-        });
-        let (mut survey, mut reports) = (DeliverySurvey::default(), Reports::new());
+        let is_surveyed = |chain| {
+            !registry.lacks_replicas(chain)
+                && registry.get_chain(chain).is_some_and(|record| record.is_active)
+        };
+        let chains = reports.select_chains(chain_count, is_surveyed);
+        let calls = chains.iter().map(|chain| self.ask_sequencer(*chain, GetDeliveryReport));
         for (report, &chain) in join_all(Vec::from_iter(calls)).await.into_iter().zip(&chains) {
-            match report {
-                Some(report) => {
-                    survey.chains_without_relayer.extend(report.lacks_relayer.then_some(chain));
-                    survey
-                        .chains_with_failing_store
-                        .extend(report.is_object_store_failing.then_some(chain));
-                    reports.insert(chain, report);
-                }
-                None => survey.unreachable_chains.push(chain),
-            }
+            reports.record_report(chain, report.ok(), is_surveyed);
         }
-        let probes =
-            planners.each_mut().map(|it| it.plan_probes(&reports, registry.get_version())).concat();
+        let mut survey = reports.build_survey();
+        let probes = planner.plan_probes(reports.iterate_late_pairs(), registry.get_version());
         if probes.is_empty() {
             return survey;
         }
@@ -104,7 +91,6 @@ impl Gateway {
         };
         let results = join_all(probes.iter().map(|probe| self.run_probe(*probe, cache))).await;
         for (probe, result) in probes.into_iter().zip(results) {
-            let planner = &mut planners[usize::from(probe.is_before_cursor)];
             let (finding, is_failing) = planner.record_probe(probe, result.ok());
             // A single failure may be that of a failover, or of a stale registry.
             survey.unreachable_chains.extend(result.err().filter(|_| is_failing));
@@ -112,14 +98,12 @@ impl Gateway {
                 let Probe { source, destination, .. } = probe;
                 let age_ms = status.checkpoint.checkpoint.time_ms.saturating_sub(time_ms);
                 let exit = UndeliveredExit { source, destination, position, age_ms };
-                survey.undelivered_exits.push(exit);
+                survey.undelivered_exits.extend((age_ms >= MIN_UNDELIVERED_AGE_MS).then_some(exit));
             }
         }
         survey.unreachable_chains.sort();
         survey.unreachable_chains.dedup();
         survey.undelivered_exits.sort_by_key(|exit| std::cmp::Reverse(exit.age_ms));
-        let mut pairs = BTreeSet::new();
-        survey.undelivered_exits.retain(|exit| pairs.insert((exit.source, exit.destination)));
         survey
     }
 
@@ -140,12 +124,10 @@ impl Gateway {
 
     async fn examine_bundle(
         &self,
-        Probe { source, destination, mut from, is_before_cursor }: Probe,
+        Probe { source, destination, from }: Probe,
         cache: &CheckpointCache,
     ) -> ProbeResult<Finding> {
-        if is_before_cursor {
-            from = from.max(self.ask_sequencer(destination, FindGapStart { source, from }).await?);
-        }
+        let from = from.max(self.ask_sequencer(destination, FindGapStart { source, from }).await?);
         let Some(bundle) =
             self.ask_sequencer(source, GetIncomingExits { destination, from }).await?
         else {
@@ -203,7 +185,7 @@ fn verify_bundle(
 mod tests {
     use buttonwood_messages::aggregator::NetworkStatus;
     use buttonwood_messages::chain::ClientRequest;
-    use buttonwood_messages::health::{DeliveryReport, NetworkProblemKind};
+    use buttonwood_messages::health::{DeliveryReport, LatePair, NetworkProblemKind};
     use buttonwood_messages::listing::CursorPage;
     use buttonwood_messages::{ApiError, ErrorCode};
     use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
@@ -249,14 +231,17 @@ mod tests {
         ) -> BoxFuture<'_, Result<ChainReply, ApiError>> {
             let reply = match call.request {
                 ChainRequest::GetDeliveryReport(_) => {
-                    let exit_ends = vec![Position(0), Position((chain.0 == 0).into())];
-                    let report = DeliveryReport { exit_ends, ..Default::default() };
+                    let pair =
+                        LatePair { destination: ChainId(1), start: Position(0), revision: 0 };
+                    let late_pairs = Vec::from_iter((chain.0 == 0).then_some(pair));
+                    let report = DeliveryReport { late_pairs, ..Default::default() };
                     Ok(ChainReply::GetDeliveryReport(report))
                 }
                 ChainRequest::GetIncomingExits(_) => {
                     let reply = ChainReply::GetIncomingExits(Some(self.bundle.clone()));
                     self.build_reply(Fault::SourceRead, reply)
                 }
+                ChainRequest::FindGapStart(_) => Ok(ChainReply::FindGapStart(Position(0))),
                 ChainRequest::GetPolicyHolds(_) => Ok(ChainReply::GetPolicyHolds(vec![None])),
                 _ => {
                     let page = CursorPage { items: vec![Position(0)], next: None };
@@ -307,11 +292,10 @@ mod tests {
     /// Runs one survey under each of `faults`, and returns the last.
     async fn run_faulty_surveys(faults: &[Option<Fault>]) -> DeliverySurvey {
         let (gateway, backend) = build_gateway();
-        let mut planners = [Planner::default(), Planner::new_before_cursor()];
+        let (mut reports, mut planner, cache) = Default::default();
         for fault in faults {
             *backend.fault.lock() = *fault;
-            let survey =
-                gateway.survey_deliveries(&mut planners, &CheckpointCache::default()).await;
+            let survey = gateway.survey_deliveries(&mut reports, &mut planner, &cache).await;
             gateway.survey.send_replace(Some(survey));
         }
         gateway.survey.send_replace(None).unwrap()

@@ -1,14 +1,15 @@
-//! Mock chains and relayers on simulated machines, with real certificates and proofs.
+//! Mock chains, relayers and gateways' routers on simulated machines, with real certificates and proofs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::{CertifiedExits, DeliveryPath, ExitLog};
+use buttonwood_delivery::{CertifiedExits, ExitLog};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::build_withdrawal;
 use buttonwood_protocol::{
-    Amount, Certificate, ChainId, ExecutedEpoch, GroupId, NodeId, Position, Withdrawal,
+    Amount, Certificate, ChainId, ExecutedEpoch, GroupId, NodeId, Position, Registry,
+    RegistryChange, RegistryEntry, TokenId, TokenListing, TokenOperation, Withdrawal,
 };
 use buttonwood_relayer::RelayerSettings;
 use buttonwood_runtime::simulation::{MachineId, Simulation, SimulationSettings};
@@ -18,19 +19,21 @@ use crate::mock_chain::MockChain;
 
 pub const CHAIN_COUNT: u32 = 3;
 pub const RELAYER_COUNT: u16 = 2;
-/// Most tests send from `SOURCE` to `DESTINATION`, whose first relayer is `PRIMARY_RELAYER`.
+/// Most tests send from `SOURCE`, whose first relayer is `PRIMARY_RELAYER`, to `DESTINATION`.
 pub const SOURCE: u32 = 1;
 pub const DESTINATION: u32 = 0;
 pub const OTHER_CHAIN: u32 = 2;
-pub const PRIMARY_RELAYER: NodeId = NodeId::Relayer(0);
-pub const OTHER_RELAYER: NodeId = NodeId::Relayer(1);
-/// Ends before a rescan can answer, so a subscription has done whatever happens within it.
-pub const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PRIMARY_RELAYER: NodeId = NodeId::Relayer(1);
+pub const OTHER_RELAYER: NodeId = NodeId::Relayer(0);
+pub const GATEWAYS: [NodeId; 2] = [NodeId::Gateway(0), NodeId::Gateway(1)];
+pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Cluster {
     pub simulation: Simulation,
     pub chains: Vec<Arc<MockChain>>,
     pub machines: BTreeMap<NodeId, MachineId>,
+    /// The chains that have created their [`get_unlisted_token`].
+    issuers: BTreeSet<u32>,
     protocol: buttonwood_protocol::testing::TestNetwork,
     transport: buttonwood_transport::testing::TestNetwork,
 }
@@ -39,23 +42,37 @@ pub fn get_replica(chain: u32, index: u8) -> NodeId {
     NodeId::Replica { group: GroupId::Chain(ChainId(chain)), index }
 }
 
+pub fn get_unlisted_token(issuer: u32) -> TokenId {
+    TokenId { issuer: ChainId(issuer), index: 7 }
+}
+
+pub fn sort(mut positions: Vec<u64>) -> Vec<u64> {
+    positions.sort();
+    positions
+}
+
 fn list_nodes() -> impl Iterator<Item = NodeId> {
     let replicas = (0..CHAIN_COUNT).flat_map(|chain| list_replicas(GroupId::Chain(ChainId(chain))));
-    (0..RELAYER_COUNT).map(NodeId::Relayer).chain(replicas)
+    (0..RELAYER_COUNT).map(NodeId::Relayer).chain(GATEWAYS).chain(replicas)
 }
 
 impl Cluster {
     /// No node runs yet.
     pub fn new() -> Self {
+        Self::with_seed(1)
+    }
+
+    pub fn with_seed(seed: u64) -> Self {
         let mut transport = buttonwood_transport::testing::TestNetwork::default();
         for node in list_nodes() {
             transport.add_node(node, 0, &format!("{node}:1"));
         }
         let (balance, position) = (Amount(1 << 60), Position(0));
         Self {
-            simulation: Simulation::new(1, SimulationSettings::default()),
+            simulation: Simulation::new(seed, SimulationSettings::default()),
             chains: (0..CHAIN_COUNT).map(|_| MockChain::new()).collect(),
             machines: BTreeMap::new(),
+            issuers: BTreeSet::new(),
             protocol: buttonwood_protocol::testing::TestNetwork::new(
                 CHAIN_COUNT,
                 balance,
@@ -97,6 +114,10 @@ impl Cluster {
                     let chain = self.chains[chain.0 as usize].clone();
                     self.start_node(node, move |context| chain.clone().run_replica(context, index));
                 }
+                NodeId::Gateway(_) => self.start_node(node, |context| async {
+                    buttonwood_relayer::start_notice_router(context);
+                    std::future::pending().await
+                }),
                 _ => self.start_node(node, |context| async {
                     buttonwood_relayer::start(context, RelayerSettings::default());
                     std::future::pending().await
@@ -104,6 +125,25 @@ impl Cluster {
             }
         }
         self.run_for_ms(500);
+    }
+
+    /// The gateways' machines refuse every connection for delivery.
+    pub fn disable_gateways(&mut self) {
+        GATEWAYS.into_iter().for_each(|node| self.start_node(node, |_| std::future::pending()));
+    }
+
+    /// Only `chain` learns of it.
+    pub fn list_token(&self, chain: u32, token: TokenId) {
+        let update = self
+            .protocol
+            .sign_update(RegistryChange::ListToken(TokenListing::new_indivisible(token)));
+        self.get_chain(chain)
+            .listing
+            .send_replace(Some(RegistryEntry { update, retirement: None }));
+    }
+
+    pub fn get_registry(&self) -> Registry {
+        self.protocol.registry.clone()
     }
 
     pub fn get_chain(&self, chain: u32) -> &MockChain {
@@ -122,7 +162,11 @@ impl Cluster {
         alter: impl FnOnce(&mut ExecutedEpoch, &mut Certificate),
     ) {
         withdrawals.sort_by_key(Withdrawal::get_sort_key);
-        let input = self.protocol.build_input(source, Vec::new(), withdrawals);
+        let mut input = self.protocol.build_input(source, Vec::new(), withdrawals);
+        if self.issuers.insert(source) {
+            let (cap, amount) = (Amount(1 << 60), Amount(1 << 60));
+            input.token_operations = vec![TokenOperation::Create { index: 7, cap, amount }];
+        }
         let (mut epoch, _) = self.protocol.execute_epoch(source, input).unwrap();
         let inclusion = self.protocol.certify_headers(&[&epoch.header]).remove(0);
         let mut certificate = Certificate { header: epoch.header.clone(), inclusion };
@@ -150,11 +194,10 @@ impl Cluster {
         assert_eq!(chain.lock_state().credits.len(), expected, "credits after {timeout:?}");
     }
 
-    /// Returns the positions that reached [`DESTINATION`] from `source` on `path`, in order.
-    pub fn list_arrivals(&self, source: u32, path: DeliveryPath) -> Vec<u64> {
+    /// Returns the positions that reached [`DESTINATION`] from `source`, in order.
+    pub fn list_arrivals(&self, source: u32) -> Vec<u64> {
         let state = self.get_chain(DESTINATION).lock_state();
-        let arrivals = state.arrivals.iter();
-        let arrivals = arrivals.filter(|arrival| (arrival.0, arrival.2) == (ChainId(source), path));
-        arrivals.map(|(_, position, _)| position.0).collect()
+        let arrivals = state.arrivals.iter().filter(|arrival| arrival.0 == ChainId(source));
+        arrivals.map(|(_, position)| position.0).collect()
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use buttonwood_delivery::DeliveryPath::{Rescan, Subscription};
 use buttonwood_protocol::testing::build_withdrawal;
 use buttonwood_runtime::simulation::Failure;
 
@@ -12,7 +11,7 @@ use crate::cluster::*;
 fn start_with_one_credit() -> Cluster {
     let mut cluster = Cluster::start();
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 1, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 1, DELIVERY_TIMEOUT);
     cluster
 }
 
@@ -25,11 +24,11 @@ fn delivery_resumes_as_soon_as_a_crashed_source_has_a_new_sequencer() {
     cluster.run_for_ms(400);
     cluster.get_chain(SOURCE).leader.send_replace(Some(2));
     cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(60));
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [0, 1]);
+    assert_eq!(cluster.list_arrivals(SOURCE), [0, 1]);
 }
 
 #[test]
-fn relayer_leaves_a_paused_sequencer() {
+fn new_sequencer_replaces_a_paused_one_at_the_relayers() {
     let mut cluster = start_with_one_credit();
     cluster.simulation.set_paused(cluster.machines[&get_replica(SOURCE, 0)], true);
     cluster.get_chain(SOURCE).leader.send_replace(Some(1));
@@ -38,18 +37,18 @@ fn relayer_leaves_a_paused_sequencer() {
 }
 
 #[test]
-fn new_sequencer_of_a_destination_continues_from_the_cursor() {
+fn new_sequencer_of_a_destination_gets_only_what_it_lacks() {
     let mut cluster = start_with_one_credit();
     cluster.simulation.set_paused(cluster.machines[&get_replica(DESTINATION, 0)], true);
     cluster.publish_exits(SOURCE, 2);
     cluster.run_for_ms(100);
     cluster.get_chain(DESTINATION).leader.send_replace(Some(1));
     cluster.wait_for_credits(DESTINATION, 3, Duration::from_millis(200));
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [0, 1, 2]);
+    assert_eq!(cluster.list_arrivals(SOURCE), [0, 1, 2]);
 }
 
 #[test]
-fn destination_leaves_a_crashed_relayer() {
+fn source_leaves_a_crashed_relayer() {
     let mut cluster = start_with_one_credit();
     cluster.simulation.fail_machine(cluster.machines[&PRIMARY_RELAYER], Failure::ProcessCrash);
     cluster.publish_exits(SOURCE, 1);
@@ -57,7 +56,7 @@ fn destination_leaves_a_crashed_relayer() {
 }
 
 #[test]
-fn destination_leaves_a_paused_relayer() {
+fn source_leaves_a_paused_relayer() {
     let mut cluster = start_with_one_credit();
     cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], true);
     cluster.publish_exits(SOURCE, 1);
@@ -65,12 +64,14 @@ fn destination_leaves_a_paused_relayer() {
 }
 
 #[test]
-fn a_cut_link_between_a_source_and_the_primary_relayer_delays_no_exit_by_10_s() {
-    // The cut falls at different times among the rescans, of a busy and of an idle destination.
-    for idle_ms in (0..40_000).step_by(1_700) {
+fn a_cut_link_between_either_sequencer_and_the_primary_relayer_delays_no_exit_by_10_s() {
+    // The cut falls at different times among the notices and the keepalives.
+    for (idle_ms, chain) in
+        (0..40_000).step_by(1_700).flat_map(|it| [(it, SOURCE), (it, DESTINATION)])
+    {
         let mut cluster = start_with_one_credit();
         cluster.run_for_ms(idle_ms);
-        let ends = [get_replica(SOURCE, 0), PRIMARY_RELAYER].map(|node| cluster.machines[&node]);
+        let ends = [get_replica(chain, 0), PRIMARY_RELAYER].map(|node| cluster.machines[&node]);
         cluster.simulation.block_links(&ends[..1], &ends[1..]);
         cluster.simulation.block_links(&ends[1..], &ends[..1]);
         for credit_count in 2..8 {
@@ -81,12 +82,43 @@ fn a_cut_link_between_a_source_and_the_primary_relayer_delays_no_exit_by_10_s() 
 }
 
 #[test]
+fn claim_is_acknowledged_only_once_certified_and_is_delivered_again_after_an_abandonment() {
+    let mut cluster = start_with_one_credit();
+    cluster.run_for_ms(100);
+    cluster.get_chain(DESTINATION).lock_state().is_certification_stalled = true;
+    cluster.publish_exits(SOURCE, 2);
+    cluster.run_for_ms(100_000);
+    cluster.get_chain(DESTINATION).abandon_uncertified_epochs();
+    cluster.wait_for_credits(DESTINATION, 1, Duration::ZERO);
+    cluster.wait_for_credits(DESTINATION, 3, Duration::from_secs(3));
+}
+
+#[test]
+fn acknowledged_claims_are_delivered_again_after_a_recovery_that_reaches_the_source_first() {
+    let mut cluster = start_with_one_credit();
+    cluster.run_for_ms(60_000);
+    cluster.get_chain(SOURCE).recover(1, 0);
+    cluster.run_for_ms(60_000);
+    cluster.get_chain(DESTINATION).recover(1, 0);
+    cluster.wait_for_credits(DESTINATION, 0, Duration::ZERO);
+    cluster.wait_for_credits(DESTINATION, 1, Duration::from_secs(3));
+}
+
+#[test]
+fn lost_bundle_is_repaired_although_the_first_gateway_is_paused() {
+    let mut cluster = start_with_one_credit();
+    cluster.simulation.set_paused(cluster.machines[&GATEWAYS[0]], true);
+    cluster.get_chain(DESTINATION).lock_state().drop_count = 1;
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 2, Duration::from_secs(6));
+}
+
+#[test]
 fn dropped_bundle_is_delivered_again_although_a_later_one_committed() {
     let mut cluster = start_with_one_credit();
     cluster.get_chain(DESTINATION).lock_state().drop_count = 1;
     (0..3).for_each(|_| cluster.publish_exits(SOURCE, 1));
-    cluster.wait_for_credits(DESTINATION, 4, SUBSCRIPTION_TIMEOUT);
-    assert_eq!(cluster.list_arrivals(SOURCE, Rescan), []);
+    cluster.wait_for_credits(DESTINATION, 4, DELIVERY_TIMEOUT);
 }
 
 #[test]
@@ -121,27 +153,28 @@ fn every_exit_is_credited_through_random_faults() {
 }
 
 #[test]
-fn idle_destination_leaves_a_paused_relayer() {
+fn idle_source_leaves_a_paused_relayer() {
     let mut cluster = Cluster::start();
     cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], true);
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 1, Duration::from_secs(3));
+    cluster.wait_for_credits(DESTINATION, 1, Duration::from_millis(330));
 }
 
 #[test]
-fn destination_returns_to_its_first_relayer_after_that_has_recovered() {
+fn source_returns_to_its_first_relayer_after_that_has_recovered() {
     let mut cluster = start_with_one_credit();
     for (is_paused, duration_ms) in [(true, 5_000), (false, 120_000)] {
         cluster.simulation.set_paused(cluster.machines[&PRIMARY_RELAYER], is_paused);
+        cluster.publish_exits(SOURCE, 1);
         cluster.run_for_ms(duration_ms);
     }
     cluster.simulation.set_paused(cluster.machines[&OTHER_RELAYER], true);
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(40));
+    cluster.wait_for_credits(DESTINATION, 4, Duration::from_millis(40));
 }
 
 #[test]
-fn destination_stays_with_a_slow_relayer_after_it_has_left_another_slow_one() {
+fn source_stays_with_a_slow_relayer_after_it_has_left_another_slow_one() {
     let mut cluster = start_with_one_credit();
     let [first, second] = [PRIMARY_RELAYER, OTHER_RELAYER].map(|node| cluster.machines[&node]);
     cluster.simulation.set_paused(first, true);
@@ -149,19 +182,20 @@ fn destination_stays_with_a_slow_relayer_after_it_has_left_another_slow_one() {
     cluster.wait_for_credits(DESTINATION, 2, Duration::from_millis(330));
     cluster.simulation.set_paused(first, false);
 
-    // This silence is as long as the one that ended the first subscription.
+    // This silence is as long as the one that made it leave the first.
     cluster.simulation.set_paused(second, true);
+    cluster.publish_exits(SOURCE, 1);
     cluster.run_for_ms(330);
     cluster.simulation.set_paused(second, false);
     cluster.run_for_ms(50);
 
     cluster.simulation.set_paused(first, true);
     cluster.publish_exits(SOURCE, 1);
-    cluster.wait_for_credits(DESTINATION, 3, Duration::from_millis(40));
+    cluster.wait_for_credits(DESTINATION, 4, Duration::from_millis(40));
 }
 
 #[test]
-fn subscription_outlasts_a_pause_of_all_relayers() {
+fn bundles_outlast_a_pause_of_all_relayers() {
     let mut cluster = start_with_one_credit();
     let set_relayers_paused = |cluster: &mut Cluster, is_paused| {
         for relayer in [PRIMARY_RELAYER, OTHER_RELAYER] {
@@ -173,7 +207,7 @@ fn subscription_outlasts_a_pause_of_all_relayers() {
     (0..5).for_each(|_| cluster.publish_exits(SOURCE, 1));
     cluster.run_for_ms(4_000);
     set_relayers_paused(&mut cluster, false);
-    cluster.wait_for_credits(DESTINATION, 6, SUBSCRIPTION_TIMEOUT);
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [0, 1, 2, 3, 4, 5]);
+    cluster.wait_for_credits(DESTINATION, 6, DELIVERY_TIMEOUT);
+    assert_eq!(cluster.list_arrivals(SOURCE), [0, 1, 2, 3, 4, 5]);
     assert_eq!(cluster.get_chain(SOURCE).lock_state().lookup_count, lookup_count);
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use buttonwood_delivery::DeliveryPath::{Rescan, Subscription};
 use buttonwood_delivery::{CREDIT_WINDOW, compute_bundle_credit};
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal};
 use buttonwood_protocol::{Amount, ChainId, ClaimMode};
@@ -19,13 +18,13 @@ fn each_exit_arrives_once_and_in_order_without_history_lookups() {
         cluster.publish_epoch(SOURCE, withdrawals.to_vec());
         cluster.run_for_ms(60);
     }
-    cluster.wait_for_credits(DESTINATION, 600, SUBSCRIPTION_TIMEOUT);
-    cluster.wait_for_credits(OTHER_CHAIN, 300, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 600, DELIVERY_TIMEOUT);
+    cluster.wait_for_credits(OTHER_CHAIN, 300, DELIVERY_TIMEOUT);
     cluster.run_for_ms(12_000);
     let expected = Vec::from_iter((0..900).filter(|position| position % 3 != 2));
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), expected);
-    assert_eq!(cluster.list_arrivals(SOURCE, Rescan), []);
+    assert_eq!(cluster.list_arrivals(SOURCE), expected);
     assert_eq!(cluster.get_chain(SOURCE).lock_state().lookup_count, initial_lookup_count);
+    assert_eq!(cluster.get_chain(SOURCE).monitor.count_open_pairs(), 0);
 }
 
 #[test]
@@ -39,15 +38,15 @@ fn stalled_destination_gets_one_credit_window_and_delays_no_other() {
         withdrawals.push(build_withdrawal(OTHER_CHAIN, 5));
         cluster.publish_epoch(SOURCE, withdrawals);
     }
-    cluster.wait_for_credits(OTHER_CHAIN, 4, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(OTHER_CHAIN, 4, DELIVERY_TIMEOUT);
     cluster.run_for_ms(12_000);
     let mut state = cluster.get_chain(DESTINATION).lock_state();
     let credits = state.queue.iter().map(|(bundle, ..)| compute_bundle_credit(bundle.exits.len()));
     assert_eq!(credits.sum::<u64>(), CREDIT_WINDOW);
     state.is_stalled = false;
     drop(state);
-    cluster.wait_for_credits(DESTINATION, 4 * epoch_exit_count, SUBSCRIPTION_TIMEOUT);
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription).len(), 4 * epoch_exit_count);
+    cluster.wait_for_credits(DESTINATION, 4 * epoch_exit_count, DELIVERY_TIMEOUT);
+    assert_eq!(cluster.list_arrivals(SOURCE).len(), 4 * epoch_exit_count);
 }
 
 #[test]
@@ -72,12 +71,12 @@ fn manual_filtered_blocked_and_over_quota_exits_never_arrive() {
     cluster.start_remaining_nodes();
     publish_epochs(&mut cluster);
     cluster.run_for_ms(20_000);
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), [1, 4, 6, 9]);
+    assert_eq!(sort(cluster.list_arrivals(SOURCE)), [1, 4, 6, 9]);
     assert_eq!(cluster.get_chain(DESTINATION).lock_state().arrivals.len(), 4);
 }
 
 #[test]
-fn subscription_catches_up_from_the_history_while_epochs_continue() {
+fn destination_catches_up_from_the_history_while_epochs_continue() {
     let mut cluster = Cluster::new();
     // Together, almost four credit windows.
     let epoch_count = CREDIT_WINDOW / 40;
@@ -88,8 +87,8 @@ fn subscription_catches_up_from_the_history_while_epochs_continue() {
         cluster.run_for_ms(10);
     }
     let exit_count = 150 * epoch_count + 100;
-    cluster.wait_for_credits(DESTINATION, exit_count as usize, SUBSCRIPTION_TIMEOUT);
-    assert_eq!(cluster.list_arrivals(SOURCE, Subscription), Vec::from_iter(0..exit_count));
+    cluster.wait_for_credits(DESTINATION, exit_count as usize, DELIVERY_TIMEOUT);
+    assert_eq!(sort(cluster.list_arrivals(SOURCE)), Vec::from_iter(0..exit_count));
 }
 
 #[test]
@@ -99,11 +98,11 @@ fn epochs_that_the_publisher_missed_come_from_the_history() {
     for _ in 0..EPOCH_CHANNEL_CAPACITY {
         cluster.publish_epoch(SOURCE, vec![build_withdrawal(OTHER_CHAIN, 5)]);
     }
-    cluster.wait_for_credits(DESTINATION, 5, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 5, DELIVERY_TIMEOUT);
 }
 
 #[test]
-fn rescans_do_not_read_a_run_of_filtered_epochs_again() {
+fn run_of_filtered_epochs_is_read_once() {
     let mut cluster = Cluster::new();
     cluster.get_chain(DESTINATION).lock_state().filter.minimum_amounts.insert(TOKEN, Amount(6));
     (0..100).for_each(|_| cluster.publish_exits(SOURCE, 1));
@@ -114,13 +113,13 @@ fn rescans_do_not_read_a_run_of_filtered_epochs_again() {
 }
 
 #[test]
-fn sweep_delivers_old_exits_once_the_filter_accepts_them() {
+fn held_exits_are_delivered_once_a_new_sequencer_accepts_them() {
     let mut cluster = Cluster::new();
     cluster.get_chain(DESTINATION).lock_state().filter.minimum_amounts.insert(TOKEN, Amount(6));
     cluster.start_remaining_nodes();
     let withdrawals = [5, 6].map(|amount| build_withdrawal(DESTINATION, amount));
     cluster.publish_epoch(SOURCE, withdrawals.repeat(300));
-    cluster.wait_for_credits(DESTINATION, 300, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 300, DELIVERY_TIMEOUT);
     cluster.get_chain(DESTINATION).lock_state().filter.minimum_amounts.clear();
     cluster.get_chain(DESTINATION).leader.send_replace(Some(1));
     cluster.wait_for_credits(DESTINATION, 600, Duration::from_secs(15));
@@ -134,10 +133,33 @@ fn destinations_that_catch_up_share_lookups_across_relayers_and_manual_exits() {
     withdrawals[1].payment.claim_mode = ClaimMode::Manual;
     withdrawals[3].payment.claim_mode = ClaimMode::Manual;
     (0..100).for_each(|_| cluster.publish_epoch(SOURCE, withdrawals.to_vec()));
-    cluster.get_chain(SOURCE).lock_state().lookup_count = 0;
+    // Otherwise one destination has caught up before the other's answer has arrived.
+    let durations = [DESTINATION, OTHER_CHAIN].map(|it| (ChainId(it), Duration::from_millis(1)));
+    cluster.get_chain(SOURCE).lock_state().lookup_durations.extend(durations);
     cluster.start_remaining_nodes();
-    cluster.wait_for_credits(DESTINATION, 100, SUBSCRIPTION_TIMEOUT);
-    cluster.wait_for_credits(OTHER_CHAIN, 100, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 100, DELIVERY_TIMEOUT);
+    cluster.wait_for_credits(OTHER_CHAIN, 100, DELIVERY_TIMEOUT);
     let lookup_count = cluster.get_chain(SOURCE).lock_state().lookup_count;
     assert!(lookup_count < 150, "lookup_count={lookup_count}");
+}
+
+#[test]
+fn new_sequencer_of_a_source_asks_only_about_the_exits_since_the_stored_progress() {
+    let mut cluster = Cluster::start();
+    let mut withdrawals = [build_withdrawal(DESTINATION, 5); 2];
+    withdrawals[1].payment.claim_mode = ClaimMode::Manual;
+    cluster.publish_epoch(SOURCE, withdrawals.to_vec());
+    cluster.run_for_ms(40_000);
+    let count_work = |cluster: &Cluster| {
+        let source = cluster.get_chain(SOURCE).lock_state();
+        (
+            source.lookup_count,
+            source.store_count,
+            cluster.get_chain(DESTINATION).lock_state().gap_read_count,
+        )
+    };
+    assert_eq!(count_work(&cluster), (0, 1, 1));
+    cluster.get_chain(SOURCE).leader.send_replace(Some(1));
+    cluster.run_for_ms(120_000);
+    assert_eq!(count_work(&cluster), (0, 1, 1));
 }

@@ -7,7 +7,6 @@ use buttonwood_protocol::{Amount, ChainId, ClaimMode, MAX_POLICY_ENTRIES, TokenI
 
 use crate::cluster::*;
 
-/// The longest time between two rescans of a destination that is not idle.
 const ROUND: Duration = Duration::from_secs(6);
 
 fn set_minimum(cluster: &Cluster, amount: u128) {
@@ -26,7 +25,7 @@ fn start_with_gaps(runs: &[(u32, u128, usize)]) -> (Cluster, usize) {
         cluster.publish_epoch(source, withdrawals.repeat(count));
     }
     let credit_count = runs.iter().map(|(.., count)| count).sum();
-    cluster.wait_for_credits(DESTINATION, credit_count, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, credit_count, DELIVERY_TIMEOUT);
     cluster.run_for_ms(40_000);
     (cluster, credit_count)
 }
@@ -57,7 +56,7 @@ fn frequent_policy_changes_do_not_starve_an_exit_behind_lasting_gaps() {
 }
 
 #[test]
-fn full_scan_continues_where_a_slow_source_stopped_and_then_ends() {
+fn held_exit_behind_manual_gaps_of_a_slow_source_is_credited_and_the_lookups_end() {
     let mut cluster = Cluster::new();
     set_minimum(&cluster, 9);
     cluster.start_remaining_nodes();
@@ -69,9 +68,8 @@ fn full_scan_continues_where_a_slow_source_stopped_and_then_ends() {
         }
         cluster.publish_epoch(SOURCE, withdrawals.to_vec());
     }
-    cluster.wait_for_credits(DESTINATION, 1_000, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 1_000, DELIVERY_TIMEOUT);
     cluster.run_for_ms(20_000);
-    // The source's budget covers about 200 gaps in a round.
     let duration = (ChainId(DESTINATION), Duration::from_millis(2));
     cluster.get_chain(SOURCE).lock_state().lookup_durations.extend([duration]);
     set_minimum(&cluster, 5);
@@ -81,7 +79,7 @@ fn full_scan_continues_where_a_slow_source_stopped_and_then_ends() {
     cluster.get_chain(SOURCE).lock_state().lookup_count = 0;
     cluster.run_for_ms(30_000);
     let lookup_count = cluster.get_chain(SOURCE).lock_state().lookup_count;
-    assert!(lookup_count < 8 * (64 + 24), "lookup_count={lookup_count}");
+    assert_eq!(lookup_count, 0);
 }
 
 #[test]
@@ -94,7 +92,7 @@ fn source_is_blocked_and_unblocked_while_the_subscriber_runs() {
     cluster.run_for_ms(20_000);
     assert_eq!(chain.lock_state().arrivals, []);
     chain.update_policy(|policy| policy.blocked_sources.clear());
-    cluster.wait_for_credits(DESTINATION, 3, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 3, DELIVERY_TIMEOUT);
 }
 
 #[test]
@@ -115,5 +113,89 @@ fn largest_policy_is_applied_at_the_source() {
         tokens.pop_last();
         tokens.insert(TOKEN);
     });
-    cluster.wait_for_credits(DESTINATION, 3, SUBSCRIPTION_TIMEOUT);
+    cluster.wait_for_credits(DESTINATION, 3, DELIVERY_TIMEOUT);
+}
+
+/// The source holds the exit, and has stored that before `change_sequencers`.
+fn check_held_exit(hold: fn(&mut Cluster), allow: fn(&Cluster)) {
+    for replaced_chains in [&[][..], &[SOURCE], &[DESTINATION], &[SOURCE, DESTINATION]] {
+        let mut cluster = Cluster::start();
+        hold(&mut cluster);
+        cluster.run_for_ms(100_000);
+        for &chain in replaced_chains {
+            cluster.get_chain(chain).leader.send_replace(Some(1));
+        }
+        cluster.run_for_ms(5_000);
+        assert_eq!(cluster.list_arrivals(SOURCE), []);
+        allow(&cluster);
+        cluster.wait_for_credits(DESTINATION, 1, Duration::from_secs(3));
+        cluster.run_for_ms(5_000);
+        assert_eq!(cluster.get_chain(SOURCE).monitor.count_open_pairs(), 0);
+    }
+}
+
+fn publish_unlisted_exit(cluster: &mut Cluster) {
+    let mut withdrawal = build_withdrawal(DESTINATION, 5);
+    withdrawal.payment.token = get_unlisted_token(SOURCE);
+    cluster.publish_epoch(SOURCE, vec![withdrawal]);
+}
+
+fn accept_unlisted_token(cluster: &Cluster) {
+    let tokens = Some([get_unlisted_token(SOURCE)].into());
+    cluster.get_chain(DESTINATION).update_policy(|policy| policy.accepted_tokens = tokens);
+}
+
+#[test]
+fn held_exit_is_credited_after_a_listing_or_a_policy_change_and_any_failover() {
+    check_held_exit(publish_unlisted_exit, accept_unlisted_token);
+    check_held_exit(publish_unlisted_exit, |cluster| {
+        for chain in [DESTINATION, SOURCE] {
+            cluster.list_token(chain, get_unlisted_token(SOURCE));
+        }
+    });
+    let hold_small_exit = |cluster: &mut Cluster| {
+        set_minimum(cluster, 9);
+        cluster.run_for_ms(100);
+        cluster.publish_exits(SOURCE, 1);
+    };
+    check_held_exit(hold_small_exit, |cluster| set_minimum(cluster, 5));
+}
+
+#[test]
+fn exit_is_credited_although_its_destination_learns_of_the_listing_late() {
+    let mut cluster = Cluster::start();
+    publish_unlisted_exit(&mut cluster);
+    cluster.list_token(SOURCE, get_unlisted_token(SOURCE));
+    cluster.run_for_ms(60_000);
+    cluster.wait_for_credits(DESTINATION, 0, Duration::ZERO);
+    cluster.list_token(DESTINATION, get_unlisted_token(SOURCE));
+    cluster.wait_for_credits(DESTINATION, 1, ROUND);
+}
+
+#[test]
+fn first_exit_of_an_accepted_unlisted_token_waits_for_no_periodic_notice() {
+    let mut cluster = Cluster::start();
+    accept_unlisted_token(&cluster);
+    cluster.run_for_ms(100);
+    publish_unlisted_exit(&mut cluster);
+    cluster.wait_for_credits(DESTINATION, 1, Duration::from_millis(100));
+}
+
+#[test]
+fn source_reports_an_exit_that_is_allowed_while_no_relayer_runs() {
+    let mut cluster = Cluster::start();
+    set_minimum(&cluster, 9);
+    cluster.run_for_ms(100);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.run_for_ms(20_000);
+    for relayer in [PRIMARY_RELAYER, OTHER_RELAYER] {
+        cluster.simulation.set_paused(cluster.machines[&relayer], true);
+    }
+    assert_eq!(cluster.get_chain(SOURCE).monitor.list_late_pairs(), []);
+    set_minimum(&cluster, 5);
+    cluster.run_for_ms(2_000);
+    for _ in 0..60 {
+        cluster.run_for_ms(1_000);
+        assert_eq!(cluster.get_chain(SOURCE).monitor.list_late_pairs()[0].start.0, 0);
+    }
 }

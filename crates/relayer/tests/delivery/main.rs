@@ -8,3 +8,5 @@ mod held_exits;
 mod isolation;
 mod lying_nodes;
 mod mock_chain;
+mod mock_router;
+mod random_faults;

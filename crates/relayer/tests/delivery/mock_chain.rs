@@ -1,17 +1,17 @@
 //! A chain's history and claim queue in memory, shared by its replicas and the test.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use buttonwood_delivery::{
-    CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory, Publisher,
-    run_subscriber,
+    CertifiedExits, ClaimSink, DeliveryMonitor, DeliveryOutcome, DeliveryProgress, ExitHistory,
+    Generation, run_delivery,
 };
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
-    ChainId, CheckpointCache, ClaimBundle, ClaimMode, ClaimPolicy, Gap, Position, Registry,
-    VersionedPolicy,
+    ChainId, CheckpointCache, ClaimBundle, ClaimMode, ClaimPolicy, Exit, Gap, Height, Position,
+    Registry, RegistryEntry, VersionedPolicy,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -23,7 +23,10 @@ type Report = Box<dyn FnOnce(DeliveryOutcome) + Send>;
 pub struct MockChain {
     state: Mutex<ChainState>,
     pub epochs: broadcast::Sender<CertifiedExits>,
+    /// Each change starts a new sequencer, even on the same replica.
     pub leader: watch::Sender<Option<u8>>,
+    pub listing: watch::Sender<Option<RegistryEntry>>,
+    pub monitor: Arc<DeliveryMonitor>,
     policy: watch::Sender<Arc<VersionedPolicy>>,
     cache: CheckpointCache,
 }
@@ -33,21 +36,37 @@ pub struct ChainState {
     pub filter: ClaimPolicy,
     pub history: Vec<CertifiedExits>,
     pub lookup_count: usize,
+    pub store_count: usize,
+    pub gap_read_count: usize,
     /// By destination, how long a look-up takes.
     pub lookup_durations: BTreeMap<ChainId, Duration>,
     /// Every exit that arrived, in order.
-    pub arrivals: Vec<(ChainId, Position, DeliveryPath)>,
-    /// The `range_start` of each credited exit.
-    pub credits: BTreeMap<(ChainId, Position), Position>,
+    pub arrivals: Vec<(ChainId, Position)>,
+    /// The `range_start` of each credited exit, and the height of its credit.
+    pub credits: BTreeMap<(ChainId, Position), (Position, u64)>,
     pub invalid_count: usize,
     /// While set, bundles stay in `queue`.
     pub is_stalled: bool,
     /// While set, each commit takes one bundle.
     pub is_slow: bool,
+    /// While set, it commits once in 10 s.
+    pub has_fixed_cadence: bool,
+    pub is_certification_stalled: bool,
     /// This many of the next bundles are dropped.
     pub drop_count: usize,
-    pub queue: VecDeque<(ClaimBundle, DeliveryPath, Report)>,
-    cursors: BTreeMap<ChainId, Position>,
+    pub queue: VecDeque<(ClaimBundle, Report)>,
+    pub height: u64,
+    certified_height: u64,
+    generation: Generation,
+    progress: DeliveryProgress,
+    /// Counts the sequencers, so that a deposed one gets no certificate.
+    term: u64,
+}
+
+/// One sequencer's view.
+struct Sequencer {
+    chain: Arc<MockChain>,
+    term: u64,
 }
 
 impl MockChain {
@@ -56,6 +75,8 @@ impl MockChain {
             state: Mutex::default(),
             epochs: broadcast::Sender::new(EPOCH_CHANNEL_CAPACITY),
             leader: watch::Sender::new(Some(0)),
+            listing: watch::Sender::default(),
+            monitor: Arc::default(),
             policy: watch::Sender::default(),
             cache: CheckpointCache::default(),
         })
@@ -65,7 +86,7 @@ impl MockChain {
         self.state.lock().unwrap()
     }
 
-    /// Changes [`ChainState::filter`], and gives it to a running subscriber as the next version.
+    /// Changes [`ChainState::filter`], and gives it to a running sequencer as the next version.
     pub fn update_policy(&self, update: impl FnOnce(&mut ClaimPolicy)) {
         let policy = &mut self.lock_state().filter;
         update(policy);
@@ -73,31 +94,65 @@ impl MockChain {
         self.policy.send_replace(Arc::new(VersionedPolicy { version, policy: policy.clone() }));
     }
 
+    /// The heights are used again.
+    pub fn abandon_uncertified_epochs(&self) {
+        let certified_height = self.lock_state().certified_height;
+        self.discard_credits(certified_height);
+    }
+
+    /// Discards the credits above `cut_height`, and keeps the stored progress, as a later backup does.
+    pub fn recover(&self, generation: u128, cut_height: u64) {
+        self.lock_state().generation = Generation(generation);
+        self.discard_credits(cut_height);
+    }
+
+    fn discard_credits(&self, last_height: u64) {
+        let mut state = self.lock_state();
+        state.credits.retain(|_, (_, height)| *height <= last_height);
+        (state.term, state.is_certification_stalled) = (state.term + 1, false);
+        self.leader.send_modify(|_| {});
+    }
+
     pub async fn run_replica(self: Arc<Self>, context: NodeContext, index: u8) {
-        let mut leader = self.leader.subscribe();
-        let hint = leader.clone();
-        let publisher = Publisher::start(&context, Arc::default(), move || *hint.borrow());
+        let (mut leader, mut listing) = (self.leader.subscribe(), self.listing.subscribe());
+        let registry = context.registry.clone();
+        tokio::spawn(async move {
+            let entry = listing.wait_for(Option::is_some).await.unwrap().clone();
+            registry.extend(entry.as_slice()).unwrap();
+        });
         loop {
             leader.wait_for(|leader| *leader == Some(index)).await.unwrap();
-            self.lock_state().queue.clear();
             self.update_policy(|_| {});
+            let (generation, term) = {
+                let mut state = self.lock_state();
+                state.queue.clear();
+                state.term += 1;
+                (state.generation, state.term)
+            };
+            let sequencer = Arc::new(Sequencer { chain: self.clone(), term });
+            let source = (sequencer.clone(), self.epochs.subscribe());
+            let destination = (sequencer, self.policy.subscribe());
             tokio::select! {
-                _ = leader.wait_for(|leader| *leader != Some(index)) => {}
-                () = publisher.serve(self.clone(), self.epochs.subscribe()) => unreachable!(),
-                () = run_subscriber(&context, self.policy.subscribe(), self.clone(), Arc::default()) => unreachable!(),
-                () = self.commit_bundles(&context) => unreachable!(),
+                biased;
+                _ = leader.changed() => {}
+                _ = run_delivery(&context, generation, source, destination, self.monitor.clone()) => {}
+                () = self.commit_bundles(&context) => {}
             }
         }
     }
 
     async fn commit_bundles(&self, context: &NodeContext) {
-        loop {
+        for tick in 1.. {
             tokio::time::sleep(COMMIT_INTERVAL).await;
             let mut state = self.lock_state();
+            if !state.is_certification_stalled {
+                state.certified_height = state.height;
+            }
             while !state.is_stalled
-                && let Some((bundle, path, report)) = state.queue.pop_front()
+                && (!state.has_fixed_cadence || tick % 1_000 == 0)
+                && let Some((bundle, report)) = state.queue.pop_front()
             {
-                report(state.commit_bundle(bundle, path, &context.registry.get(), &self.cache));
+                report(state.commit_bundle(bundle, &context.registry.get(), &self.cache));
                 if state.is_slow {
                     break;
                 }
@@ -107,10 +162,15 @@ impl MockChain {
 }
 
 impl ChainState {
+    pub fn accepts_exit(&self, exit: &Exit, registry: &Registry) -> bool {
+        !self.filter.blocked_sources.contains(&exit.source)
+            && self.filter.accepts_token(exit.payment.token, registry.get_listed_tokens())
+            && self.filter.meets_minimum(&exit.payment)
+    }
+
     fn commit_bundle(
         &mut self,
         bundle: ClaimBundle,
-        path: DeliveryPath,
         registry: &Registry,
         cache: &CheckpointCache,
     ) -> DeliveryOutcome {
@@ -122,63 +182,98 @@ impl ChainState {
             self.invalid_count += 1;
             return DeliveryOutcome::Invalid;
         };
-        let (source, previous_count) = (bundle.source.chain, self.credits.len());
-        for exit in &bundle.exits {
-            self.credits.insert((source, exit.position), exit.range_start);
-            if path == DeliveryPath::Subscription {
-                let cursor = self.cursors.entry(source).or_default();
-                *cursor = exit.position.next().max(*cursor);
+        let previous_count = self.credits.len();
+        self.height += 1;
+        for exit in bundle.iterate_exits() {
+            if self.accepts_exit(&exit, registry) {
+                let credit = (exit.range_start, self.height);
+                self.credits.entry((exit.source, exit.position)).or_insert(credit);
             }
         }
         DeliveryOutcome::Committed { credited_count: self.credits.len() - previous_count }
     }
+
+    fn find_gap(&self, source: ChainId, from: Position) -> Gap {
+        let previous = self.credits.range((source, Position(0))..(source, from)).next_back();
+        let mut start = previous.map_or(Position(0), |((_, position), _)| position.next());
+        for ((_, position), (end, _)) in self.credits.range((source, from)..(source, Gap::OPEN_END))
+        {
+            if start < *end && from < *end {
+                return Gap { start, end: *end };
+            }
+            start = position.next();
+        }
+        Gap { start, end: Gap::OPEN_END }
+    }
 }
 
-impl ExitHistory for MockChain {
-    async fn find_epoch(
-        &self,
-        destination: ChainId,
-        Gap { start: from, end }: Gap,
-    ) -> Option<CertifiedExits> {
-        let duration = self.lock_state().lookup_durations.get(&destination).copied();
+pub fn iterate_deliverable_exits(certified: &CertifiedExits) -> impl Iterator<Item = &Exit> {
+    certified.log.get_exits().iter().filter(|exit| {
+        !certified.certificate.inclusion.is_over_quota
+            && exit.payment.claim_mode == ClaimMode::Automatic
+    })
+}
+
+impl ExitHistory for Sequencer {
+    async fn find_epoch(&self, destination: ChainId, gap: Gap) -> Option<CertifiedExits> {
+        let duration = self.chain.lock_state().lookup_durations.get(&destination).copied();
         if let Some(duration) = duration {
             tokio::time::sleep(duration).await;
         }
-        let mut state = self.lock_state();
+        let mut state = self.chain.lock_state();
         state.lookup_count += 1;
         let is_match = |certified: &&CertifiedExits| {
-            !certified.certificate.inclusion.is_over_quota
-                && certified.log.get_exits().iter().any(|exit| {
-                    exit.destination == destination
-                        && (from..end).contains(&exit.position)
-                        && exit.payment.claim_mode == ClaimMode::Automatic
+            certified.certificate.header.get_next_position() > gap.start
+                && iterate_deliverable_exits(certified).any(|exit| {
+                    exit.destination == destination && (gap.start..gap.end).contains(&exit.position)
                 })
         };
         state.history.iter().find(is_match).cloned()
     }
+
+    async fn list_destinations(&self, start: Position) -> (Position, Vec<ChainId>) {
+        let history = &self.chain.lock_state().history;
+        let exits = history.iter().flat_map(iterate_deliverable_exits);
+        let destinations = exits.filter(|exit| exit.position >= start).map(|exit| exit.destination);
+        let end = history.last().map(|last| last.certificate.header.get_next_position());
+        (end.unwrap_or_default(), BTreeSet::from_iter(destinations).into_iter().collect())
+    }
+
+    async fn load_progress(&self) -> DeliveryProgress {
+        self.chain.lock_state().progress.clone()
+    }
+
+    async fn store_progress(&self, progress: DeliveryProgress) -> bool {
+        let mut state = self.chain.lock_state();
+        (state.progress, state.store_count) = (progress, state.store_count + 1);
+        true
+    }
 }
 
-impl ClaimSink for MockChain {
-    async fn get_cursors(&self) -> BTreeMap<ChainId, Position> {
-        self.lock_state().cursors.clone()
+impl ClaimSink for Sequencer {
+    async fn read_gaps<T: Send>(
+        &self,
+        read: impl FnOnce(&mut dyn FnMut(ChainId, Position) -> Gap) -> T + Send,
+    ) -> (T, Height) {
+        let mut state = self.chain.lock_state();
+        let result = read(&mut |source, position| {
+            state.gap_read_count += 1;
+            state.find_gap(source, position)
+        });
+        (result, Height(state.height))
     }
 
-    async fn list_gaps(&self, source: ChainId, from: Position, limit: usize) -> Vec<Gap> {
-        let state = self.lock_state();
-        let (mut gaps, mut start) = (Vec::new(), Position(0));
-        for ((_, position), end) in state.credits.range((source, start)..(source, Gap::OPEN_END)) {
-            gaps.push(Gap { start, end: *end });
-            start = position.next();
+    async fn wait_for_certificate(&self, height: Height) {
+        let is_certified =
+            |it: &ChainState| it.term == self.term && it.certified_height >= height.0;
+        while !is_certified(&self.chain.lock_state()) {
+            tokio::time::sleep(COMMIT_INTERVAL).await;
         }
-        gaps.push(Gap { start, end: Gap::OPEN_END });
-        gaps.into_iter().filter(|gap| gap.start < gap.end && gap.end > from).take(limit).collect()
     }
 
-    fn submit(&self, bundle: ClaimBundle, path: DeliveryPath, report: Report) {
-        let mut state = self.lock_state();
-        state
-            .arrivals
-            .extend(bundle.iterate_exits().map(|exit| (exit.source, exit.position, path)));
-        state.queue.push_back((bundle, path, report));
+    fn submit(&self, bundle: ClaimBundle, report: Report) {
+        let mut state = self.chain.lock_state();
+        state.arrivals.extend(bundle.iterate_exits().map(|exit| (exit.source, exit.position)));
+        state.queue.push_back((bundle, report));
     }
 }

@@ -6,17 +6,16 @@ use std::io;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use buttonwood_delivery::wire::{RelayRequest, SubscriptionService};
-use buttonwood_delivery::{CREDIT_WINDOW, Subscription};
+use buttonwood_delivery::wire::{DeliveryService, RouterRequest};
 use buttonwood_messages::aggregator::{AggregatorService, GetNetworkStatus};
 use buttonwood_messages::checker::{CheckWitness, CheckerService};
-use buttonwood_protocol::{GroupId, NodeId, Position, RegistryVersion};
+use buttonwood_protocol::{GroupId, NodeId, RegistryVersion};
 use buttonwood_transport::{Endpoint, RpcClient, Service};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Liar, Lie};
 use crate::RogueError;
@@ -95,7 +94,7 @@ impl Liar {
         for record in self.node.records.iter().map(|signed| &signed.record) {
             let node = record.node;
             readers.push(match node {
-                NodeId::Relayer(_) => self.subscribe_from_start(endpoint, node, deadline).boxed(),
+                NodeId::Relayer(_) => self.request_filters(endpoint, node, deadline).boxed(),
                 NodeId::Checker(_) => {
                     let (minimum_registry_version, witness) =
                         (RegistryVersion(0), Default::default());
@@ -123,20 +122,23 @@ impl Liar {
         result.map(drop)
     }
 
-    async fn subscribe_from_start(
+    /// Also takes over the chain's subscription, so its bundles are read slowly too.
+    async fn request_filters(
         &self,
         endpoint: &Endpoint,
         relayer: NodeId,
         deadline: Instant,
     ) -> Result<(), RogueError> {
-        let (sender, _receiver) =
-            endpoint.open::<WithoutPings<SubscriptionService>>(relayer).await?;
-        let subscription = Subscription::from_cursor(1, CREDIT_WINDOW, Position(0));
-        let subscriptions =
-            self.iterate_other_chains().map(|source| (source, subscription.clone()));
-        let (filter, subscriptions) = (Default::default(), subscriptions.collect());
-        sender.send(&RelayRequest::Subscribe { filter, subscriptions }).await?;
-        sleep_until(deadline).await;
+        let (sender, _receiver) = endpoint.open::<WithoutPings<DeliveryService>>(relayer).await?;
+        sender.send(&RouterRequest::Subscribe(Default::default())).await?;
+        while Instant::now() < deadline {
+            let chains = Vec::from_iter(self.iterate_other_chains());
+            for chain in chains.into_iter().cycle().take(CALLS_PER_INTERVAL) {
+                // The relayer may close the connection.
+                _ = sender.try_send(&RouterRequest::GetFilter(chain));
+            }
+            sleep(READ_INTERVAL).await;
+        }
         Ok(())
     }
 }

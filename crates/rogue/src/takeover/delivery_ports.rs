@@ -1,13 +1,14 @@
 //! A rogue chain as a source and as a destination of automatic claims.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use buttonwood_delivery::{
-    CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryPath, ExitHistory, Publisher,
+    CertifiedExits, ClaimSink, DeliveryOutcome, DeliveryProgress, ExitHistory, Generation,
+    run_delivery,
 };
-use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Position};
+use buttonwood_protocol::{ChainId, ClaimBundle, Gap, Height, Position};
+use tokio::sync::{broadcast, watch};
 
 use super::history::{CertifiedEntry, SealedEpoch};
 use super::sealer::Job;
@@ -15,15 +16,23 @@ use super::{AnswerMode, Chain};
 use crate::run_blocking;
 
 impl Chain {
-    /// Serves relayers, except while the chain withholds its exits.
-    pub(super) async fn publish_exits(self: &Arc<Self>) -> Infallible {
-        let publisher = Publisher::start(&self.hub.context, Arc::default(), || None);
-        let mut answer_mode = self.answer_mode.subscribe();
+    /// While the chain withholds its exits, the publisher gets no epoch and no answer from the history.
+    pub(super) async fn run_delivery(self: &Arc<Self>) -> Infallible {
+        let (mut answer_mode, policy) = (self.answer_mode.subscribe(), watch::Sender::default());
         loop {
-            drop(answer_mode.wait_for(|mode| *mode != AnswerMode::WithholdExitData).await);
+            let withholds = *answer_mode.borrow_and_update() == AnswerMode::WithholdExitData;
+            let epochs = if withholds {
+                broadcast::channel(1).1
+            } else {
+                self.deliverable_epochs.subscribe()
+            };
+            let (source, destination) =
+                ((self.clone(), epochs), (self.clone(), policy.subscribe()));
             tokio::select! {
-                () = publisher.serve(self.clone(), self.deliverable_epochs.subscribe()) => {}
-                _ = answer_mode.changed() => {}
+                never = run_delivery(&self.hub.context, Generation::default(), source, destination, Arc::default()) => {
+                    return never;
+                }
+                _ = answer_mode.wait_for(|mode| (*mode == AnswerMode::WithholdExitData) != withholds) => {}
             }
         }
     }
@@ -51,27 +60,39 @@ impl ExitHistory for Chain {
         let entry = self.lock_history().find_delivery_epoch(destination, from)?;
         Some(self.load_exits(entry).await)
     }
+
+    async fn list_destinations(&self, _: Position) -> (Position, Vec<ChainId>) {
+        let mut answer_mode = self.answer_mode.subscribe();
+        drop(answer_mode.wait_for(|mode| *mode != AnswerMode::WithholdExitData).await);
+        let end = self.latest_certificate.borrow().header.get_next_position();
+        let chains = (0..self.hub.context.registry.get().get_chain_count()).map(ChainId);
+        (end, chains.filter(|chain| *chain != self.hub.chain).collect())
+    }
+
+    async fn load_progress(&self) -> DeliveryProgress {
+        DeliveryProgress::default()
+    }
+
+    async fn store_progress(&self, _: DeliveryProgress) -> bool {
+        false
+    }
 }
 
 impl ClaimSink for Chain {
-    /// Starts at each source's first gap. An exit that arrives a second time is skipped.
-    async fn get_cursors(&self) -> BTreeMap<ChainId, Position> {
-        let state = &mut self.sealer.lock().await.state;
-        let sources = (0..self.hub.context.registry.get().get_chain_count()).map(ChainId);
-        sources.map(|source| (source, state.find_gap(source, Position(0)).start)).collect()
-    }
-
-    async fn list_gaps(&self, source: ChainId, from: Position, limit: usize) -> Vec<Gap> {
-        let state = &mut self.sealer.lock().await.state;
-        Gap::list_consecutive(from, limit, |position| state.find_gap(source, position))
-    }
-
-    fn submit(
+    async fn read_gaps<T: Send>(
         &self,
-        bundle: ClaimBundle,
-        _: DeliveryPath,
-        report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
-    ) {
+        read: impl FnOnce(&mut dyn FnMut(ChainId, Position) -> Gap) -> T + Send,
+    ) -> (T, Height) {
+        let state = &mut self.sealer.lock().await.state;
+        (read(&mut |source, position| state.find_gap(source, position)), state.get_header().height)
+    }
+
+    async fn wait_for_certificate(&self, height: Height) {
+        let mut certificates = self.latest_certificate.subscribe();
+        drop(certificates.wait_for(|certificate| certificate.header.height >= height).await);
+    }
+
+    fn submit(&self, bundle: ClaimBundle, report: Box<dyn FnOnce(DeliveryOutcome) + Send>) {
         // The caller may hold a lock that `report` takes.
         let outcome = match (self.verify_claims(bundle), self.jobs.try_reserve()) {
             (Ok(claims), Ok(permit)) => {

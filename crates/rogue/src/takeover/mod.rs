@@ -15,7 +15,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use buttonwood_chain::EpochCache;
-use buttonwood_delivery::{CertifiedExits, ExitLog, run_subscriber};
+use buttonwood_delivery::{CertifiedExits, ExitLog};
 use buttonwood_deployment::LoadedNode;
 use buttonwood_messages::chain::{ChainService, ClientRequest};
 use buttonwood_node::NodeContext;
@@ -82,10 +82,7 @@ pub(crate) async fn run_rogue_chain(
     chain.start_serving(node).await?;
     tokio::select! {
         result = chain.run_pipeline() => result,
-        never = chain.publish_exits() => Ok(never),
-        () = run_subscriber(&context, watch::Sender::default().subscribe(), chain.clone(), Arc::default()) => {
-            unreachable!("the subscriber never returns")
-        }
+        never = chain.run_delivery() => Ok(never),
     }
 }
 

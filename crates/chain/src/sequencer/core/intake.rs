@@ -23,7 +23,7 @@ const QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// The limits of a chain that has taken less. The call budget bounds the memory of larger ones.
 const REQUEST_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 32_768, total_cost: 65_536, quantum: 64 };
-/// Each source's credit windows, for its subscription and for rescans, bound the total.
+/// Each source's two credit windows bound the total.
 const DELIVERY_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 2 * MAX_CREDIT_WINDOW, total_cost: u64::MAX, quantum: 64 };
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use buttonwood_delivery::DeliveryPath;
 use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_CHAINS};
 use buttonwood_protocol::{ChainId, Quota, Registry, VerifiedClaims};
 use buttonwood_runtime::KeyedRateLimiter;
@@ -34,7 +33,7 @@ impl ClaimBudgets {
     /// A backlog's delivery is charged whole and in order, or else kept for [`Self::take_deferred`].
     pub fn charge_job(
         &mut self,
-        mut job: ClaimJob<VerifiedClaims>,
+        job: ClaimJob<VerifiedClaims>,
         count: usize,
         timestamp_ms: u64,
         registry: &Registry,
@@ -48,7 +47,7 @@ impl ClaimBudgets {
         let bucket =
             self.limiters.get_bucket_with_limits((source, is_over_quota), rate, burst, now);
         let mut charged_count = bucket.get_available(now).min(count as u64);
-        if let ClaimOrigin::Relayer { path, .. } = &mut job.origin
+        if let ClaimOrigin::Relayer { .. } = job.origin
             && (charged_count < count as u64 || self.deferred.contains_key(&source))
         {
             let age_ms = timestamp_ms.saturating_sub(job.bundle.inclusion.get_checkpoint().time_ms);
@@ -56,8 +55,7 @@ impl ClaimBudgets {
                 self.deferred.entry(source).or_default().push_back(job);
                 return None;
             }
-            // The cursor must not pass the deliveries that it overtakes.
-            (*path, charged_count) = (DeliveryPath::Rescan, count as u64);
+            charged_count = count as u64;
         }
         bucket.take_saturating(charged_count, now);
         Some((job, charged_count as usize))

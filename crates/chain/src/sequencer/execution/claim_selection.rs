@@ -1,7 +1,7 @@
 //! Decides which exits of a verified bundle the draft credits: those that are unspent, accepted by
 //! the policy and within their source's budget.
 
-use buttonwood_delivery::{DeliveryPath, compute_bundle_credit};
+use buttonwood_delivery::compute_bundle_credit;
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -64,10 +64,6 @@ impl Execution<'_> {
             *selection = Selection::Refused(ApiError::new(ErrorCode::Overloaded, message));
         }
 
-        if let ClaimOrigin::Relayer { path: DeliveryPath::Subscription, .. } = origin {
-            let cursor = bundle.exits.last().map(|exit| (source, exit.position.next()));
-            self.executor.draft.content.delivery_cursors.extend(cursor);
-        }
         let credit = compute_bundle_credit(bundle.exits.len());
         let certified_at_ms = bundle.inclusion.get_checkpoint().time_ms;
         let mut is_credited = selections.iter().map(|selection| *selection == Selection::Credit);

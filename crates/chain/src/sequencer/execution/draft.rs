@@ -8,7 +8,7 @@ use buttonwood_protocol::limits::{
     MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
-    Action, Amount, ChainId, Checkpoint, Hash, Height, OperationHashes, Position, RegistryVersion,
+    Action, Amount, ChainId, Checkpoint, Hash, Height, OperationHashes, RegistryVersion,
     SignedOperation, TokenId, VerifiedClaims, list_claim_runs,
 };
 use foldhash::HashSet;
@@ -23,7 +23,7 @@ use crate::state::tables::ItemLocation;
 
 /// The most runs of claims, tokens and destinations together in one epoch.
 const MAX_MAP_UPDATES: usize = 3_300;
-/// A source's credit returns only with the commit. With this much of it in the draft, its subscription
+/// A source's credit returns only with the commit. With this much of it in the draft, the source
 /// is about to stop. A backlog has less credit in flight.
 const MAX_HELD_CREDIT: u64 = CREDIT_WINDOW / 2;
 const MAX_HELD_BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 10;
@@ -69,7 +69,6 @@ pub struct EpochContent {
     pub operations: Vec<SignedOperation>,
     pub operation_hashes: Vec<OperationHashes>,
     pub bundles: Vec<VerifiedClaims>,
-    pub delivery_cursors: BTreeMap<ChainId, Position>,
     pub exit_count: u64,
     pub byte_count: usize,
     /// When the sequencer received the first of `operations`.

@@ -5,7 +5,7 @@
 use std::fs;
 use std::path::Path;
 
-use buttonwood_delivery::wire::{PublisherService, SubscriptionService};
+use buttonwood_delivery::wire::DeliveryService;
 use buttonwood_fuzz::encodings::generate_encodings;
 use buttonwood_messages::aggregator::AggregatorService;
 use buttonwood_messages::chain::{ChainRequest, ChainService};
@@ -47,10 +47,8 @@ const CODECS: &[Codec] = &[
     build_codec::<<ChainService as Service>::Response>("chain-response"),
     build_codec::<<ForwardedCheckerService as Service>::Request>("checker-request"),
     build_codec::<<ForwardedCheckerService as Service>::Response>("checker-response"),
-    build_codec::<<PublisherService as Service>::Request>("publisher-request"),
-    build_codec::<<PublisherService as Service>::Response>("publisher-response"),
-    build_codec::<<SubscriptionService as Service>::Request>("subscription-request"),
-    build_codec::<<SubscriptionService as Service>::Response>("subscription-response"),
+    build_codec::<<DeliveryService as Service>::Request>("delivery-request"),
+    build_codec::<<DeliveryService as Service>::Response>("delivery-response"),
     build_codec::<Genesis>("genesis"),
     build_codec::<RegistryEntry>("registry-entry"),
     build_codec::<SignedOperation>("operation"),

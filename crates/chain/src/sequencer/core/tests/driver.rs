@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::DeliveryPath;
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
@@ -368,10 +367,7 @@ impl Driver {
             let (sender, outcome) = oneshot::channel();
             self.calls.push((command.to_owned(), outcome.boxed()));
             let report = Box::new(move |outcome| drop(sender.send(format!("{outcome:?}"))));
-            return Event::Delivered(ClaimJob {
-                bundle,
-                origin: ClaimOrigin::Relayer { path: DeliveryPath::Subscription, report },
-            });
+            return Event::Delivered(ClaimJob { bundle, origin: ClaimOrigin::Relayer { report } });
         }
         let (sender, reply) = oneshot::channel();
         let job = Job::Claims(ClaimJob { bundle, origin: ClaimOrigin::Client(sender) });

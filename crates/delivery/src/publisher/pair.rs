@@ -1,0 +1,511 @@
+//! A source's unacknowledged exits to one destination.
+//!
+//! The invariant: each deliverable exit that the publisher knows of is in `ranges`, in `held`, or claimed
+//! in a certified epoch. So a position leaves `ranges` only in [`Pair::remove_claimed`], on a gateway's
+//! word, and in [`Pair::take_bundle`] and [`Pair::remove_unsent`], on the source's own history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
+use buttonwood_protocol::{ClaimedExit, Gap, NodeId, Position, TokenId};
+use tokio::time::Instant;
+
+use super::bundling::ExitRun;
+use crate::filter::FilterRefusal;
+use crate::ranges::RangeMap;
+use crate::wire::MAX_MESSAGE_RANGES;
+use crate::{
+    BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW, ExitFilter, FilterId, HeldExits, compute_bundle_credit,
+};
+
+/// With more, neighbouring ranges are merged, and the destination has to list their gaps.
+const MAX_RANGES: usize = 4 * MAX_MESSAGE_RANGES;
+/// An exit is part of a backlog from this age on. Younger ones are sent first.
+const BACKLOG_AGE: Duration = Duration::from_millis(2_500);
+/// A backlog has only this much credit in flight, so that its destination's epochs stay small.
+const BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 4;
+/// It also gets that of this many of the pair's present epochs, so that it outruns them.
+const BACKLOG_EPOCHS: u64 = 8;
+/// A range of unknown state is cut into pieces that grow by this factor towards its start, so that the
+/// gaps of old manual exits delay no recent exit.
+const PIECE_GROWTH: u64 = 16;
+const LAST_PIECE_POSITIONS: u64 = 4_096;
+
+/// An unanswered notice is repeated after an interval that doubles between these.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(30);
+/// The interval for a range that only a relayer has reported as claimed, while there is no gateway.
+const UNCONFIRMED_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
+/// After this many unanswered notices, new ranges wait for the next repeat.
+const MAX_PROMPT_REPEATS: u32 = 2;
+
+/// After a second loss within [`LOSS_MEMORY`], look-ups pause for a time that doubles between these.
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(50);
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(2);
+const LOSS_MEMORY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RangeState {
+    /// Its deliverable exits have to be sent.
+    Unsent,
+    /// Its exits went through this relayer.
+    Sent(NodeId),
+    /// The destination has to say what it lacks.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Range {
+    state: RangeState,
+    created_at: Instant,
+    /// False if its epoch was certified before `created_at`.
+    is_new: bool,
+    changed_at: Instant,
+    noticed_at: Option<Instant>,
+    /// Its bundle has probably been lost, so the next urgent notice lists it.
+    is_suspect: bool,
+    /// A relayer has reported it as claimed.
+    is_unconfirmed: bool,
+}
+
+impl Range {
+    fn new(state: RangeState, is_new: bool, now: Instant) -> Self {
+        let (noticed_at, is_suspect, is_unconfirmed) = Default::default();
+        Self {
+            state,
+            created_at: now,
+            is_new,
+            changed_at: now,
+            noticed_at,
+            is_suspect,
+            is_unconfirmed,
+        }
+    }
+
+    fn change_state(self, state: RangeState, now: Instant) -> Self {
+        Self { created_at: self.created_at, ..Self::new(state, self.is_new, now) }
+    }
+
+    fn is_unsent(&self) -> bool {
+        self.state == RangeState::Unsent
+    }
+
+    fn is_backlog(&self, now: Instant) -> bool {
+        !self.is_new || self.created_at + BACKLOG_AGE <= now
+    }
+}
+
+/// The rules under which exits are selected.
+pub(super) struct Selection<'a> {
+    pub filter: &'a ExitFilter,
+    pub filter_id: FilterId,
+    pub listed_tokens: &'a BTreeSet<TokenId>,
+    pub relayer: NodeId,
+    /// The most credit that may be in flight afterwards.
+    pub credit_limit: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Pair {
+    ranges: RangeMap<Range>,
+    pub held: Option<HeldExits>,
+    /// By the position of its first exit, the credit of each bundle in flight, and their sum.
+    credits: BTreeMap<Position, u64>,
+    credit: u64,
+    /// The end and the length of the last run that was published.
+    published_end: Position,
+    last_run_length: u64,
+    /// Changes whenever ranges are added below the others.
+    pub revision: u64,
+
+    /// When the last notice was sent, and whether its filter id has been found equal to that of `held`.
+    noticed_at: Option<Instant>,
+    pub is_held_confirmed: bool,
+    /// The repeats since the last answer, and since the last one through a gateway.
+    repeat_count: u32,
+    pub unconfirmed_count: usize,
+    pub is_repeat_due: bool,
+    /// The relayers that carried the last urgent and the last periodic notice. Only they may answer.
+    pub notice_relayers: [Option<NodeId>; 2],
+    urgent_noticed_at: Option<Instant>,
+    pub next_urgent_time: Option<Instant>,
+
+    /// Set while the destination has another filter than the cached one, or may have.
+    pub is_filter_stale: bool,
+    /// The relayer that was last asked for it, and the time from which the next request's interval counts.
+    pub filter_request: Option<(NodeId, Instant)>,
+    /// The consecutive answers that have shown a stale filter.
+    pub filter_mismatch_count: u32,
+
+    /// The duration and the end of the last pause of look-ups.
+    resend_pause: Option<(Duration, Instant)>,
+}
+
+impl Pair {
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty() && self.held.is_none()
+    }
+
+    pub fn get_first_position(&self) -> Option<Position> {
+        self.ranges.iter().next().map(|(range, _)| range.start)
+    }
+
+    /// A range that an earlier sequencer may have published counts as older by `inherited_age`.
+    pub fn get_max_age(&self, inherited_age: Duration, now: Instant) -> Option<Duration> {
+        let ranges = self.ranges.iter().map(|(_, range)| range);
+        ranges.map(|it| now - it.created_at + inherited_age * u32::from(!it.is_new)).max()
+    }
+
+    /// Adds the automatic exits of a newly certified epoch, and returns the range that it has added.
+    pub fn add_run(&mut self, run: &ExitRun, now: Instant) -> Gap {
+        let last_exit = run.automatic_exits.last().expect("the run has an automatic exit");
+        let mut added = Gap { start: run.range.start, end: last_exit.position.next() };
+        // Spanning the manual exits in between lets a backlog become one range.
+        if self
+            .ranges
+            .iter()
+            .next_back()
+            .is_some_and(|(last, range)| range.is_unsent() && last.end == self.published_end)
+        {
+            added.start = added.start.min(self.published_end);
+        }
+        self.ranges.fill_range(added, Range::new(RangeState::Unsent, true, now));
+        (self.published_end, self.last_run_length) = (added.end, run.automatic_exits.len() as u64);
+        added
+    }
+
+    /// The destination is asked about `bounds` in the next urgent notice.
+    pub fn add_unknown(&mut self, mut bounds: Gap, now: Instant) {
+        let range = Range { is_suspect: true, ..Range::new(RangeState::Unknown, false, now) };
+        let mut length = LAST_PIECE_POSITIONS;
+        while bounds.start < bounds.end {
+            let start = bounds.start.max(Position(bounds.end.0.saturating_sub(length)));
+            self.ranges.fill_range(Gap { start, end: bounds.end }, range);
+            (bounds.end, length) = (start, length.saturating_mul(PIECE_GROWTH));
+        }
+        self.revision = self.revision.wrapping_add(1);
+        self.limit_range_count(now);
+    }
+
+    /// Examines the held exits again.
+    pub fn release_held(&mut self, now: Instant) {
+        if let Some(held) = self.held.take() {
+            self.add_unknown(held.range, now);
+        }
+    }
+
+    /// Returns the most credit that may be in flight after a bundle from the history.
+    pub fn compute_lookup_credit(&self, is_backlog: bool, window: u64) -> u64 {
+        match is_backlog {
+            true => (BACKLOG_CREDIT + BACKLOG_EPOCHS * self.last_run_length).min(window / 8 * 7),
+            false => window,
+        }
+    }
+
+    /// Returns the next range to look up that there is credit for: recent ones, and then the longest waiting.
+    pub fn find_lookup(&self, window: u64, now: Instant) -> Option<Gap> {
+        let unsent = self.ranges.iter().filter(|(_, range)| range.is_unsent());
+        let (gap, range) = unsent.min_by_key(|(_, it)| (it.is_backlog(now), it.changed_at))?;
+        let limit = self.compute_lookup_credit(range.is_backlog(now), window);
+        (self.credit + BUNDLE_CREDIT_OVERHEAD < limit).then_some(gap)
+    }
+
+    /// Returns whether the first unsent part of `bounds` is a backlog, or `None` if it has none.
+    pub fn is_backlog(&self, bounds: Gap, now: Instant) -> Option<bool> {
+        let unsent = self.ranges.iterate_overlaps(bounds).find(|(_, range)| range.is_unsent());
+        unsent.map(|(_, range)| range.is_backlog(now))
+    }
+
+    /// The caller has found no deliverable exit in `bounds`.
+    pub fn remove_unsent(&mut self, bounds: Gap) {
+        self.ranges.replace_parts(bounds, Range::is_unsent, |_| None);
+    }
+
+    /// Selects the next bundle among the unsent parts of `bounds`, whose deliverable exits are all in `run`,
+    /// and advances `bounds` past it. The bundle is empty if the filter has refused all of them.
+    pub fn take_bundle(
+        &mut self,
+        run: &ExitRun,
+        bounds: &mut Gap,
+        selection: &Selection,
+        now: Instant,
+    ) -> Option<Vec<ClaimedExit>> {
+        let free_credit = selection.credit_limit.saturating_sub(self.credit);
+        let capacity = free_credit.checked_sub(BUNDLE_CREDIT_OVERHEAD + 1)? as usize + 1;
+        let capacity = capacity.min(MAX_BUNDLE_EXITS);
+        let (mut exits, mut sent, mut examined) = (Vec::new(), Vec::<(Gap, Range)>::new(), *bounds);
+        let (mut refused, mut has_unlisted_token) = (None::<Gap>, false);
+        let unsent = self.ranges.iterate_overlaps(*bounds).filter(|(_, range)| range.is_unsent());
+        'parts: for (part, range) in unsent {
+            for exit in run.get_exits_within(part) {
+                if exits.len() == capacity {
+                    examined.end = exit.range_start.max(part.start);
+                    break 'parts;
+                }
+                let own =
+                    Gap { start: exit.range_start.max(part.start), end: exit.position.next() };
+                let refusal = selection.filter.find_refusal(&exit.payment, selection.listed_tokens);
+                if let Some(refusal) = refusal {
+                    refused.get_or_insert(own).end = own.end;
+                    has_unlisted_token |= refusal == FilterRefusal::UnlistedToken;
+                    continue;
+                }
+                exits.push(ClaimedExit::from(exit));
+                match sent.last_mut() {
+                    Some((last, _)) if last.end == own.start => last.end = own.end,
+                    _ => sent
+                        .push((own, range.change_state(RangeState::Sent(selection.relayer), now))),
+                }
+            }
+        }
+        self.remove_unsent(examined);
+        sent.into_iter().for_each(|(gap, range)| self.ranges.fill_range(gap, range));
+        bounds.start = examined.end;
+        if let Some(range) = refused {
+            let count = has_unlisted_token.then_some(selection.listed_tokens.len() as u64);
+            let filter_id = selection.filter_id;
+            self.add_held(HeldExits { range, filter_id, listed_token_count: count }, now);
+        }
+        if let Some(first) = exits.first() {
+            let credit = compute_bundle_credit(exits.len());
+            *self.credits.entry(first.position).or_default() += credit;
+            self.credit += credit;
+        }
+        self.limit_range_count(now);
+        (refused.is_some() || !exits.is_empty()).then_some(exits)
+    }
+
+    fn add_held(&mut self, added: HeldExits, now: Instant) {
+        if self.held.is_some_and(|held| held.filter_id != added.filter_id) {
+            self.release_held(now);
+        }
+        if self.held.is_none() {
+            (self.is_held_confirmed, self.noticed_at) = (false, None);
+        }
+        let held = self.held.get_or_insert(added);
+        held.range.start = held.range.start.min(added.range.start);
+        held.range.end = held.range.end.max(added.range.end);
+        held.listed_token_count = held.listed_token_count.or(added.listed_token_count);
+    }
+
+    /// A gateway has brought the destination's word that `claimed` is claimed in certified epochs.
+    pub fn remove_claimed(&mut self, claimed: &[Gap], now: Instant) {
+        for &bounds in claimed {
+            self.return_credit(bounds);
+            self.ranges.replace_parts(bounds, |_| true, |_| None);
+        }
+        self.limit_range_count(now);
+    }
+
+    /// `relayer` says that the destination has processed `processed`. If it carried no notice, only its own
+    /// bundles count.
+    pub fn record_unconfirmed(&mut self, processed: &[Gap], relayer: NodeId, now: Instant) {
+        let has_carried_notice = self.notice_relayers.contains(&Some(relayer));
+        let is_selected = |it: &Range| has_carried_notice || it.state == RangeState::Sent(relayer);
+        for &bounds in processed {
+            if self.ranges.iterate_overlaps(bounds).any(|(_, range)| is_selected(range)) {
+                self.return_credit(bounds);
+            }
+            let replace = |range| Some(Range { is_unconfirmed: true, ..range });
+            self.ranges.replace_parts(bounds, is_selected, replace);
+        }
+        self.limit_range_count(now);
+    }
+
+    /// Makes `missing` unsent, and returns the relayers through which parts of it had gone. An answer to a
+    /// notice says nothing about what was sent after that.
+    pub fn record_missing(
+        &mut self,
+        missing: &[Gap],
+        is_answer: bool,
+        now: Instant,
+    ) -> BTreeSet<NodeId> {
+        let mut relayers = BTreeSet::new();
+        let is_selected = |range: &Range| match range.state {
+            RangeState::Unsent => false,
+            RangeState::Sent(_) => !is_answer || range.noticed_at.is_some(),
+            RangeState::Unknown => is_answer,
+        };
+        for &bounds in missing {
+            let parts = self.ranges.iterate_overlaps(bounds).filter(|(_, it)| is_selected(it));
+            for (part, range) in Vec::from_iter(parts.map(|(part, range)| (part, *range))) {
+                self.return_credit(part);
+                if let RangeState::Sent(relayer) = range.state {
+                    relayers.insert(relayer);
+                }
+            }
+            let replace = |range: Range| Some(range.change_state(RangeState::Unsent, now));
+            self.ranges.replace_parts(bounds, is_selected, replace);
+        }
+        if !relayers.is_empty() && self.get_resend_time(now).is_none() {
+            let delay = match self.resend_pause {
+                Some((delay, end)) if now < end + LOSS_MEMORY => {
+                    (2 * delay).clamp(MIN_RESEND_DELAY, MAX_RESEND_DELAY)
+                }
+                _ => Duration::ZERO,
+            };
+            self.resend_pause = Some((delay, now + delay));
+        }
+        self.limit_range_count(now);
+        relayers
+    }
+
+    /// Returns the end of the present pause of look-ups.
+    pub fn get_resend_time(&self, now: Instant) -> Option<Instant> {
+        self.resend_pause.map(|(_, end)| end).filter(|end| *end > now)
+    }
+
+    fn return_credit(&mut self, bounds: Gap) {
+        let returned = self.credits.extract_if(bounds.start..bounds.end, |_, _| true);
+        self.credit -= returned.map(|(_, credit)| credit).sum::<u64>();
+    }
+
+    /// Marks what went through `relayer`, and what is unknown, for the next urgent notice.
+    pub fn suspect_ranges(&mut self, relayer: NodeId) {
+        for (_, range) in self.ranges.iter_mut() {
+            range.is_suspect |= !range.is_unconfirmed
+                && [RangeState::Sent(relayer), RangeState::Unknown].contains(&range.state);
+        }
+    }
+
+    /// `relayer` has only been slow, so the notices that may have overtaken its bundles are void.
+    pub fn void_notices(&mut self, relayer: NodeId) {
+        for (_, range) in self.ranges.iter_mut() {
+            if range.state == RangeState::Sent(relayer) {
+                (range.noticed_at, range.is_suspect) = (None, false);
+            }
+        }
+    }
+
+    /// Marks the ranges of the last urgent notice for another one.
+    pub fn suspect_noticed_ranges(&mut self) {
+        for (_, range) in self.ranges.iter_mut() {
+            range.is_suspect |= !range.is_unconfirmed
+                && range.noticed_at.is_some()
+                && range.noticed_at == self.urgent_noticed_at;
+        }
+    }
+
+    pub fn has_suspect_range(&self) -> bool {
+        self.ranges.iter().any(|(_, range)| range.is_suspect)
+    }
+
+    pub fn take_urgent_notice(&mut self, now: Instant) -> Vec<Gap> {
+        self.urgent_noticed_at = Some(now);
+        let notice = self.take_ranges(|range| range.is_suspect, now);
+        self.ranges.iter_mut().for_each(|(_, range)| range.is_suspect = false);
+        notice
+    }
+
+    /// Returns the ranges of a notice if one is due, and whether it is a repeat. A bundle that is younger
+    /// than `get_min_age` of its relayer may still be in flight.
+    pub fn take_periodic_notice(
+        &mut self,
+        get_min_age: impl Fn(NodeId) -> Duration,
+        has_gateway: bool,
+        now: Instant,
+    ) -> Option<(Vec<Gap>, bool)> {
+        let interval = self.compute_repeat_interval();
+        let is_eligible = |range: &Range| match range.state {
+            RangeState::Unsent => false,
+            RangeState::Sent(relayer) => range.changed_at + get_min_age(relayer) <= now,
+            RangeState::Unknown => true,
+        };
+        let is_overdue = |range: &Range, interval: Duration| {
+            let interval = match range.is_unconfirmed && !has_gateway {
+                true => interval.max(UNCONFIRMED_REPEAT_INTERVAL),
+                false => interval,
+            };
+            is_eligible(range) && range.noticed_at.is_some_and(|time| time + interval <= now)
+        };
+        let is_filter_due = self.get_filter_notice_time(now).is_some_and(|time| time <= now);
+        let is_repeat = self.ranges.iter().any(|(_, range)| is_overdue(range, interval))
+            || is_filter_due && self.noticed_at.is_some() && !self.is_held_confirmed;
+        let lists_all = is_repeat | std::mem::take(&mut self.is_repeat_due);
+        if !lists_all && !is_filter_due && self.repeat_count >= MAX_PROMPT_REPEATS {
+            return None;
+        }
+        let notice = self.take_ranges(
+            |range| {
+                is_eligible(range) && range.noticed_at.is_none()
+                    || lists_all && is_overdue(range, Duration::ZERO)
+            },
+            now,
+        );
+        if notice.is_empty() && !is_filter_due && !(lists_all && self.held.is_some()) {
+            return None;
+        }
+        self.repeat_count = self.repeat_count.saturating_add(is_repeat.into());
+        self.unconfirmed_count += usize::from(is_repeat);
+        (self.noticed_at, self.is_held_confirmed) = (Some(now), false);
+        Some((notice, is_repeat))
+    }
+
+    /// Returns when the destination has to be asked for its filter id, even without a range.
+    pub fn get_filter_notice_time(&self, now: Instant) -> Option<Instant> {
+        let needs_filter = self.is_filter_stale && !self.ranges.is_empty();
+        let interval = match self.is_held_confirmed && !needs_filter {
+            true => MAX_REPEAT_INTERVAL,
+            false => self.compute_repeat_interval(),
+        };
+        (self.held.is_some() || needs_filter)
+            .then(|| self.noticed_at.map_or(now, |time| time + interval))
+    }
+
+    fn compute_repeat_interval(&self) -> Duration {
+        (MIN_REPEAT_INTERVAL * (1 << self.repeat_count.min(4))).min(MAX_REPEAT_INTERVAL)
+    }
+
+    /// The destination has shown that it runs.
+    pub fn reset_repeats(&mut self) {
+        self.repeat_count = 0;
+    }
+
+    /// Lists the latest first, and the unconfirmed ones last.
+    fn take_ranges(&mut self, is_selected: impl Fn(&Range) -> bool, now: Instant) -> Vec<Gap> {
+        let mut notice = Vec::<Gap>::new();
+        for is_unconfirmed in [false, true] {
+            for (gap, range) in self.ranges.iter_mut().rev() {
+                if range.is_unconfirmed != is_unconfirmed || !is_selected(range) {
+                    continue;
+                }
+                let is_full = notice.len() == MAX_MESSAGE_RANGES;
+                match notice.last_mut() {
+                    Some(last) if last.start == gap.end && range.state != RangeState::Unknown => {
+                        last.start = gap.start;
+                    }
+                    _ if is_full => return notice,
+                    _ => notice.push(gap),
+                }
+                range.noticed_at = Some(now);
+            }
+        }
+        notice
+    }
+
+    /// Makes one range of a backlog that has grown by one for each epoch.
+    pub fn merge_backlog(&mut self, now: Instant) {
+        let is_backlog = |it: &Range| it.is_unsent() && it.is_new && it.is_backlog(now);
+        if self.ranges.iter().filter(|(_, range)| is_backlog(range)).nth(1).is_some() {
+            self.ranges.merge_neighbors(|(left_gap, left), (right_gap, right)| {
+                (left_gap.end == right_gap.start && is_backlog(&left) && is_backlog(&right))
+                    .then_some(left)
+            });
+        }
+    }
+
+    fn limit_range_count(&mut self, now: Instant) {
+        if self.ranges.len() <= MAX_RANGES {
+            return;
+        }
+        // Each four of the lower half become one, so the credits stay within the ranges.
+        let mut index = 0;
+        self.ranges.merge_neighbors(|(_, left), (_, right)| {
+            index += 1;
+            let created_at = left.created_at.min(right.created_at);
+            (index < MAX_RANGES / 2 && index % 4 != 0)
+                .then_some(Range { created_at, ..Range::new(RangeState::Unknown, false, now) })
+        });
+    }
+}

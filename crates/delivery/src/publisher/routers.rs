@@ -1,0 +1,226 @@
+//! The routers to which a source is connected, and its choice among them for each destination.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use buttonwood_protocol::{ChainId, NodeId};
+use tokio::time::Instant;
+
+/// A relayer is silent after this long without a message while a receipt is outstanding.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(220);
+/// The timeout grows by this multiple of the longest recent wait for a receipt, at any relayer.
+const RECEIPT_WAIT_MULTIPLIER: f64 = 4.0;
+const RECEIPT_WAIT_HALF_LIFE: Duration = Duration::from_secs(10);
+const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long other relayers are preferred to one that was silent, and to one that has lost bundles.
+const SILENCE_PENALTY: Duration = Duration::from_secs(60);
+const LOSS_PENALTY: Duration = Duration::from_secs(300);
+/// One destination may lie about a loss. The reports of this many count for all destinations.
+const MIN_LOSS_REPORTS: usize = 3;
+/// For this long, or until it reports a subscription, nothing goes to a relayer that lacks the destination.
+const UNREACHABLE_DURATION: Duration = Duration::from_secs(5);
+
+/// The bytes without a receipt at which a relayer gets no further bundles of new epochs.
+pub(super) const MAX_UNRECEIPTED_BYTES: usize = 8 << 20;
+/// Bundles from the history stop much earlier, so that they never delay those of a new epoch for long.
+pub(super) const MAX_UNRECEIPTED_LOOKUP_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Routers {
+    relayers: BTreeMap<NodeId, Relayer>,
+    /// The connected ones, in ascending order. All chains prefer the first, which lets it batch.
+    pub gateways: Vec<NodeId>,
+    /// The longest recent wait for a receipt, and when it was recorded.
+    receipt_wait: Option<(Duration, Instant)>,
+}
+
+#[derive(Default)]
+struct Relayer {
+    rank: usize,
+    is_connected: bool,
+    is_silent: bool,
+    was_silent: bool,
+    penalty_end: Option<Instant>,
+    /// By destination, until when it is avoided, and until when it is not used.
+    losses: BTreeMap<ChainId, Instant>,
+    unreachable: BTreeMap<ChainId, Instant>,
+    /// The size of each push without a receipt, and their sum.
+    pushes: VecDeque<usize>,
+    unreceipted_bytes: usize,
+    /// While a receipt is outstanding, the start of the wait for a message, and the time to give up.
+    wait: Option<(Instant, Instant)>,
+}
+
+impl Routers {
+    /// Takes every relayer of the pool, the preferred one first.
+    pub fn set_ranking(&mut self, ranking: &[NodeId]) {
+        for (rank, node) in ranking.iter().enumerate() {
+            self.relayers.entry(*node).or_default().rank = rank;
+        }
+    }
+
+    pub fn set_connected(&mut self, node: NodeId, is_connected: bool) {
+        if let NodeId::Gateway(_) = node {
+            self.gateways.retain(|gateway| *gateway != node);
+            self.gateways.extend(is_connected.then_some(node));
+            return self.gateways.sort();
+        }
+        let relayer = self.relayers.entry(node).or_default();
+        let (rank, penalty_end) = (relayer.rank, relayer.penalty_end);
+        let losses = std::mem::take(&mut relayer.losses);
+        *relayer = Relayer { rank, is_connected, penalty_end, losses, ..Relayer::default() };
+    }
+
+    pub fn count_connected_relayers(&self) -> usize {
+        self.relayers.values().filter(|relayer| relayer.is_connected).count()
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.relayers.get(&node).is_some_and(|relayer| relayer.is_silent)
+    }
+
+    /// Returns whether it has been silent since it last had no outstanding receipt, and now has none.
+    pub fn take_recovery(&mut self, node: NodeId) -> bool {
+        let relayer = self.relayers.get_mut(&node).filter(|relayer| relayer.pushes.is_empty());
+        relayer.is_some_and(|relayer| std::mem::take(&mut relayer.was_silent))
+    }
+
+    pub fn has_responsive_relayer(&self) -> bool {
+        self.relayers.values().any(|relayer| relayer.is_connected && !relayer.is_silent)
+    }
+
+    /// Returns the best relayer that has fewer than `max_bytes` without a receipt.
+    pub fn select_relayer(
+        &self,
+        destination: ChainId,
+        max_bytes: usize,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let candidates = self.iterate_candidates(destination, now);
+        let best = candidates.filter(|(.., relayer)| relayer.unreceipted_bytes < max_bytes);
+        best.min_by_key(|(key, ..)| *key).map(|(_, node, _)| node)
+    }
+
+    /// Successive values of `attempt` return each relayer in turn, the best one first.
+    pub fn rotate_relayers(
+        &self,
+        destination: ChainId,
+        attempt: usize,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let mut candidates = Vec::from_iter(self.iterate_candidates(destination, now));
+        candidates.sort_by_key(|(key, ..)| *key);
+        Some(candidates[attempt.checked_rem(candidates.len())?].1)
+    }
+
+    fn iterate_candidates(
+        &self,
+        destination: ChainId,
+        now: Instant,
+    ) -> impl Iterator<Item = (impl Ord + Copy, NodeId, &Relayer)> {
+        self.relayers.iter().filter_map(move |(node, relayer)| {
+            let [loss_end, penalty_end, unreachable_end] = [
+                relayer.losses.get(&destination),
+                relayer.penalty_end.as_ref(),
+                relayer.unreachable.get(&destination),
+            ]
+            .map(|end| end.copied().filter(|end| *end > now));
+            let key = (relayer.is_silent, loss_end, penalty_end, relayer.rank);
+            (relayer.is_connected && unreachable_end.is_none()).then_some((key, *node, relayer))
+        })
+    }
+
+    /// `stretch` is the factor by which the host's congestion lengthens timeouts.
+    pub fn record_push(&mut self, node: NodeId, size_bytes: usize, stretch: f64, now: Instant) {
+        let deadline = now + self.compute_receipt_timeout(stretch, now);
+        let relayer = self.relayers.get_mut(&node).expect("the relayer was selected");
+        relayer.pushes.push_back(size_bytes);
+        relayer.unreceipted_bytes += size_bytes;
+        relayer.wait.get_or_insert((now, deadline));
+    }
+
+    /// Returns whether the relayer has become available for bundles from the history.
+    pub fn record_message(
+        &mut self,
+        node: NodeId,
+        receipt_count: u32,
+        stretch: f64,
+        now: Instant,
+    ) -> bool {
+        let Some((started_at, _)) = self.relayers.get(&node).and_then(|it| it.wait) else {
+            return false;
+        };
+        self.record_receipt_wait(now - started_at, now);
+        let deadline = now + self.compute_receipt_timeout(stretch, now);
+        let relayer = self.relayers.get_mut(&node).expect("it has just been read");
+        let was_full = relayer.unreceipted_bytes >= MAX_UNRECEIPTED_LOOKUP_BYTES;
+        let count = relayer.pushes.len().min(receipt_count as usize);
+        relayer.unreceipted_bytes -= relayer.pushes.drain(..count).sum::<usize>();
+        relayer.wait = (!relayer.pushes.is_empty()).then_some((now, deadline));
+        relayer.is_silent = false;
+        was_full && relayer.unreceipted_bytes < MAX_UNRECEIPTED_LOOKUP_BYTES
+    }
+
+    pub fn get_receipt_deadline(&self) -> Option<Instant> {
+        let relayers = self.relayers.values().filter(|relayer| !relayer.is_silent);
+        relayers.filter_map(|relayer| Some(relayer.wait?.1)).min()
+    }
+
+    /// Returns a relayer whose receipt has just become overdue.
+    pub fn take_silent_relayer(&mut self, now: Instant) -> Option<NodeId> {
+        let (node, relayer) = self.relayers.iter_mut().find(|(_, relayer)| {
+            !relayer.is_silent && relayer.wait.is_some_and(|(_, deadline)| deadline <= now)
+        })?;
+        (relayer.is_silent, relayer.was_silent) = (true, true);
+        relayer.penalty_end = relayer.penalty_end.max(Some(now + SILENCE_PENALTY));
+        let (node, (started_at, _)) = (*node, relayer.wait?);
+        self.record_receipt_wait(now - started_at, now);
+        Some(node)
+    }
+
+    pub fn record_loss(&mut self, node: NodeId, destination: ChainId, now: Instant) {
+        let Some(relayer) = self.relayers.get_mut(&node) else { return };
+        relayer.losses.insert(destination, now + LOSS_PENALTY);
+        if relayer.losses.values().filter(|end| **end > now).nth(MIN_LOSS_REPORTS - 1).is_some() {
+            relayer.penalty_end = Some(now + LOSS_PENALTY);
+        }
+    }
+
+    pub fn set_reachable(
+        &mut self,
+        node: NodeId,
+        destination: ChainId,
+        is_reachable: bool,
+        now: Instant,
+    ) {
+        let Some(relayer) = self.relayers.get_mut(&node) else { return };
+        match is_reachable {
+            true => relayer.unreachable.remove(&destination),
+            false => relayer.unreachable.insert(destination, now + UNREACHABLE_DURATION),
+        };
+    }
+
+    pub fn remove_expired_entries(&mut self, now: Instant) {
+        for relayer in self.relayers.values_mut() {
+            relayer.losses.retain(|_, end| *end > now);
+            relayer.unreachable.retain(|_, end| *end > now);
+        }
+    }
+
+    fn estimate_receipt_wait(&self, now: Instant) -> Duration {
+        self.receipt_wait.map_or(Duration::ZERO, |(wait, recorded_at)| {
+            wait.mul_f64((-(now - recorded_at).div_duration_f64(RECEIPT_WAIT_HALF_LIFE)).exp2())
+        })
+    }
+
+    fn record_receipt_wait(&mut self, wait: Duration, now: Instant) {
+        let wait = self.estimate_receipt_wait(now).max(wait.min(MAX_RECEIPT_TIMEOUT));
+        self.receipt_wait = Some((wait, now));
+    }
+
+    fn compute_receipt_timeout(&self, stretch: f64, now: Instant) -> Duration {
+        let allowance = self.estimate_receipt_wait(now).mul_f64(RECEIPT_WAIT_MULTIPLIER);
+        (RECEIPT_TIMEOUT.mul_f64(stretch) + allowance).min(MAX_RECEIPT_TIMEOUT)
+    }
+}
