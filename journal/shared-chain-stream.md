@@ -28,3 +28,37 @@ Merged requests get the later deadline. That is allowed, because a deadline only
 
 The SDKs' backoff ended at 250 ms, and refused clients sent 70,000 requests a second. A plain cap of 4 s would slow every failover, so only `OVERLOADED` doubles that far. Other errors stay at 250 ms or a tenth of the call's age.
 The retry budget delays a call instead of failing it, because a failed payment call only makes its caller retry. It gains two retries for each success: with one, the rate could not grow again after an outage.
+
+## Clients on their own runtime
+
+Tokio polls ready tasks in order, so a connection to a chain, or a leader's ping, waited behind every client's task. Finished replies then sat unread, and leaders handed over because gateways answered late.
+A gateway now serves its public port on a second runtime. Batches, connections to chains and pings stay on the node's, and the kernel shares the CPU between the two.
+
+| 400 connections flood a gateway with JSON batches, two runs | One runtime | Two |
+|---|---|---|
+| Median response time of `/healthz`, which the node's runtime serves | 337 and 431 ms | 6 and 8 ms |
+| Its maximum | 3.9 and 2.1 s | 59 and 57 ms |
+| Without the flood, gateway CPU for a waiting transfer at 600/s, three runs | 425 to 450 µs | 469 to 478 µs |
+
+The cost is about 0.6 more wake-ups a transfer at that low rate, for the hand-offs between the runtimes.
+
+## Measurements
+
+These and the figures above are from development builds (`opt-level = 1`) on a machine that compilers saturated, with both variants running at once on two cores each. So only their ratios mean anything.
+The load was one JSON `Submit` for each transfer, 800 a second for 6 s, from up to 900 connections to one gateway and one chain.
+
+| CPU for a transfer, µs | Gateway | Six replicas | HTTP requests |
+|---|---|---|---|
+| Release 0.3.0, no wait | 338, 365, 421 | 383, 385, 440 | 1 |
+| Shared batches, no wait | 306, 321 | 365, 377 | 1 |
+| Release 0.3.0, polling | 506, 663, 679 | 588, 671, 675 | 2.0 to 2.2 |
+| Shared batches, polling | 550, 621 | 677, 683 | 2.1 to 2.3 |
+| Shared batches, waiting `Submit` | 454, 477 | 467, 473 | 1 |
+| The same with `encoded_only` | 396, 400 | 469, 479 | 1 |
+
+**A wrong guess:** I expected the batches alone to cut much of a gateway's cost. At this rate they gain about a tenth, and nothing that shows for polling clients, because the HTTP request is most of the cost.
+Waiting gains a fifth at the gateway and 30% at the chains against polling, and `encoded_only` another 14% at the gateway.
+
+**What stands in the way.** The profile of a unary call is flat, in the release build of 0.3.0 as in this one: allocation is 11%, copies 4 to 7%, the kernel about 20%, and no other function reaches 2%.
+A call's futures at the gateway are 2 to 3 KiB each, so there is no large one left to shrink. Halving the cost needs a path for `Submit` that bypasses the RPC library's per-request boxes, header maps and message copies,
+and one thread for each connection, so that memory is freed where it was allocated. Neither is built. At the chain, boxing the nine largest rare calls shrinks every call's future, which was 8.7 KiB; that gain was not timed.

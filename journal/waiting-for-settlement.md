@@ -33,4 +33,6 @@ Browsers have six connections to a server without TLS. The TypeScript SDK theref
 
 A `timeout_ms` above the limit is capped and not refused, because `INVALID_ARGUMENT` from `Submit` would claim that the operation never executes, while an earlier attempt may have.
 
+The [measurements](shared-chain-stream.md#measurements) compare waiting with polling.
+
 **Limit.** A policy that starts to hold an exit during a wait is reported only at the timeout, or when the long poll is renewed after 10 s.

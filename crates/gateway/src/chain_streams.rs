@@ -16,6 +16,7 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, SignedOperation, measure_encoding};
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -46,6 +47,8 @@ type RouteKey = (ChainId, Lane);
 /// Holds only the routes that have a batch, so the admission limits bound it.
 pub(crate) struct ChainStreams {
     gateway: Weak<Gateway>,
+    /// The node's, which runs no client's task.
+    runtime: Handle,
     routes: Mutex<BTreeMap<RouteKey, Route>>,
 }
 
@@ -287,7 +290,7 @@ impl Drop for BatchGuard {
 
 impl ChainStreams {
     pub fn new(gateway: Weak<Gateway>) -> Self {
-        Self { gateway, routes: Mutex::default() }
+        Self { gateway, runtime: Handle::current(), routes: Mutex::default() }
     }
 
     /// Sends `call`, which has been admitted, with the next batch of its `lane`.
@@ -327,7 +330,7 @@ impl ChainStreams {
         drop(routes);
         if let Some(scheduled) = scheduled {
             let gateway = self.gateway.upgrade().expect("the gateway owns its streams");
-            tokio::spawn(BatchGuard { gateway, key, number }.run_batch(scheduled));
+            self.runtime.spawn(BatchGuard { gateway, key, number }.run_batch(scheduled));
         }
         interest
     }

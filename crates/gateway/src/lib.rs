@@ -55,6 +55,7 @@ use node_backend::NodeBackend;
 pub use server::{ApiServer, serve};
 pub use settings::GatewaySettings;
 use tls::Tls;
+use tokio::runtime::Handle;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiStartError {
@@ -64,13 +65,15 @@ pub enum ApiStartError {
     Listen { address: String, error: io::Error },
 }
 
-/// Starts a gateway on the current runtime, and returns once it is listening.
+/// Starts a gateway on the current runtime, and returns once it is listening. The clients' connections
+/// and calls run on `client_runtime`, so that a crowd of them delays no reply or ping of a node.
 pub async fn start(
     context: NodeContext,
     public_listen_address: &str,
     settings: GatewaySettings,
+    client_runtime: Handle,
 ) -> Result<Arc<ApiServer>, ApiStartError> {
-    start_server(context, public_listen_address, None, settings).await
+    start_server(context, public_listen_address, None, settings, client_runtime).await
 }
 
 /// Serves the API for the replica of `chain` that `call` reaches, and returns once it is listening.
@@ -81,7 +84,8 @@ pub async fn start_for_replica(
     call: LocalCall,
     settings: GatewaySettings,
 ) -> Result<Arc<ApiServer>, ApiStartError> {
-    start_server(context, public_listen_address, Some((chain, call)), settings).await
+    start_server(context, public_listen_address, Some((chain, call)), settings, Handle::current())
+        .await
 }
 
 async fn start_server(
@@ -89,6 +93,7 @@ async fn start_server(
     address: &str,
     replica: Option<(ChainId, LocalCall)>,
     settings: GatewaySettings,
+    client_runtime: Handle,
 ) -> Result<Arc<ApiServer>, ApiStartError> {
     settings.validate().map_err(ApiStartError::Settings)?;
     let files = settings.tls_certificate_file.clone().zip(settings.tls_key_file.clone());
@@ -121,6 +126,6 @@ async fn start_server(
     if !is_replica {
         tokio::spawn(survey::run_surveys(server.gateway.clone()));
     }
-    tokio::spawn(server.clone().accept_connections(listener));
+    client_runtime.spawn(server.clone().accept_connections(listener));
     Ok(server)
 }

@@ -13,14 +13,17 @@ use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
 use buttonwood_transport::{GroupClient, RpcClient};
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Backend;
 use crate::backend::call_separately;
+use crate::chain_streams::report_stop;
 use crate::clients::qualify_client_id;
 use crate::remote_batch::run_remote_batch;
 
@@ -35,6 +38,8 @@ pub type LocalCall =
 
 pub(crate) struct NodeBackend {
     context: NodeContext,
+    /// The node's. A connection's task stays on the runtime of the call that opened it.
+    runtime: Handle,
     local: Option<(ChainId, LocalCall)>,
     /// Both maps are filled on first use, and bounded by the registry.
     groups: Mutex<BTreeMap<ChainId, GroupClient<ChainService>>>,
@@ -43,7 +48,8 @@ pub(crate) struct NodeBackend {
 
 impl NodeBackend {
     pub fn new_routed(context: NodeContext) -> Self {
-        Self { context, local: None, groups: Mutex::default(), replicas: Mutex::default() }
+        let runtime = Handle::current();
+        Self { context, runtime, local: None, groups: Mutex::default(), replicas: Mutex::default() }
     }
 
     pub fn new_local(context: NodeContext, chain: ChainId, call: LocalCall) -> Self {
@@ -57,35 +63,38 @@ impl NodeBackend {
         }
     }
 
-    async fn call_remote(
+    /// The future must run on `self.runtime`.
+    fn call_remote(
         &self,
         chain: ChainId,
         replica: Option<NodeId>,
         mut request: ClientRequest,
-    ) -> Result<ChainReply, ApiError> {
+    ) -> impl Future<Output = Result<ChainReply, ApiError>> + use<> {
         let endpoint = &self.context.endpoint;
         request.client = self.qualify_client(request.client);
-        let reply = match replica {
+        let call = match replica {
             Some(node) => {
                 let connect = || RpcClient::new(endpoint, node);
                 let client = self.replicas.lock().entry(node).or_insert_with(connect).clone();
-                client.call(&request, REPLICA_TIMEOUT).await
+                async move { client.call(&request, REPLICA_TIMEOUT).await }.left_future()
             }
             None => {
                 let connect = || GroupClient::new(endpoint, GroupId::Chain(chain));
                 let client = self.groups.lock().entry(chain).or_insert_with(connect).clone();
-                client.call(&request, SEQUENCER_TIMEOUT).await
+                async move { client.call(&request, SEQUENCER_TIMEOUT).await }.right_future()
             }
         };
-        let message = match reply {
-            // The gateway follows the sequencer itself, so it never sends a client to a replica.
-            Ok(Err(error)) if error.code == ErrorCode::NotSequencer => {
-                format!("chain {chain} has no reachable sequencer: {}", error.message)
-            }
-            Ok(reply) => return reply,
-            Err(error) => format!("chain {chain} did not answer: {error}"),
-        };
-        Err(ApiError::new(ErrorCode::Unavailable, message))
+        call.map(move |reply| {
+            let message = match reply {
+                // The gateway follows the sequencer itself, so it never sends a client to a replica.
+                Ok(Err(error)) if error.code == ErrorCode::NotSequencer => {
+                    format!("chain {chain} has no reachable sequencer: {}", error.message)
+                }
+                Ok(reply) => return reply,
+                Err(error) => format!("chain {chain} did not answer: {error}"),
+            };
+            Err(ApiError::new(ErrorCode::Unavailable, message))
+        })
     }
 
     async fn fetch_status(
@@ -114,7 +123,9 @@ impl Backend for NodeBackend {
         let group = GroupId::Chain(chain);
         let replica = replica_index.map(|index| NodeId::Replica { group, index });
         let Some((local_chain, call)) = &self.local else {
-            return Box::pin(self.call_remote(chain, replica, request));
+            let call = self.runtime.spawn(self.call_remote(chain, replica, request));
+            let call = AbortOnDropHandle::new(call);
+            return Box::pin(call.map(|reply| reply.unwrap_or_else(|_| Err(report_stop()))));
         };
         let node = self.context.endpoint.get_node_id();
         if chain == *local_chain && replica.is_none_or(|replica| replica == node) {

@@ -46,7 +46,7 @@ impl NodeProgram {
             host.with_object_store(self.object_store.clone().map(|store| Arc::new(store) as _));
         let node = self.load_node();
         let path = node.get_preferred_leader_path();
-        let role = start_role(node, host.clone()).await;
+        let role = start_role(node, host.clone(), tokio::runtime::Handle::current()).await;
         let role = role.unwrap_or_else(|error| panic!("cannot start: {error}"));
         if let (RunningRole::Chain(chain), Some(reload)) = (&role, self.reload) {
             let changes = stream::unfold(reload, |reload| async move {

@@ -154,7 +154,14 @@ async fn a_client_that_knows_of_a_rotation_refuses_a_certificate_under_the_retir
     let impostor = stolen.load_node(gateways[0]).unwrap();
     let context = impostor.create_context(Host::real()).await.unwrap();
     let address = urls[0].trim_start_matches("https://");
-    buttonwood_gateway::start(context, address, impostor.get_api_settings()).await.unwrap();
+    buttonwood_gateway::start(
+        context,
+        address,
+        impostor.get_api_settings(),
+        tokio::runtime::Handle::current(),
+    )
+    .await
+    .unwrap();
     assert_ne!(fetch_tls_certificate(&urls[0], network).await.unwrap(), certificate);
     let client = client.with_urls(&urls[..1]).unwrap().with_retry_policy(RetryPolicy::none());
     let error = client.get_network_info().await.unwrap_err();

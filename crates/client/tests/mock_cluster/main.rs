@@ -7,6 +7,7 @@ mod failures;
 mod lying_chains;
 mod mock_chains;
 mod mock_server;
+mod overload;
 mod payouts;
 mod prefetching;
 mod settlement;

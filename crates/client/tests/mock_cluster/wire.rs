@@ -8,7 +8,7 @@ use buttonwood_api::{proto, read_connect_error};
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
 use buttonwood_client::messages::listing::{EntryId, EntryKind, HistoryEntry};
 use buttonwood_client::protocol::{Address, ChainId, RegistryChange, RegistryEntry};
-use buttonwood_client::{ApiError, ErrorCode};
+use buttonwood_client::{ApiError, ErrorCode, TransferQuery};
 use buttonwood_gateway::GatewaySettings;
 use connectrpc::Protocol;
 use connectrpc::client::{ClientConfig, HttpClient};
@@ -59,6 +59,28 @@ fn assert_final_error(response: &(u16, Value), status: u16, code: &str, cause: &
 
 async fn describe_withdrawal(server: &MockServer, source: u32, amount: u128) -> proto::Operation {
     (&sign_withdrawal(&server.connect().await, source, &[build_output(2, amount)]).await).into()
+}
+
+#[tokio::test]
+async fn json_alone_waits_for_settlement() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
+    let mut request = json!(proto::Operation::from(&signed));
+    (request["waitForSettlement"], request["timeoutMs"]) = (json!(true), json!(1_000_000));
+    let (_, response) = post_json(&server, "Submit", request).await;
+    let status =
+        [&response["stage"], &response["waitingFor"], &response["receipt"]["exits"][0]["amount"]];
+    assert_eq!(status, ["STAGE_EXIT_CERTIFIED", "WAITING_FOR_MANUAL_CLAIM", "5"], "{response}");
+
+    client.claim_output(&client.submit(signed.clone()).await.unwrap(), 0).await.unwrap();
+    let transfer = proto::GetTransferStatusRequest::from(TransferQuery::from(&signed));
+    let request = json!({"transfers": [transfer], "encodedOnly": true});
+    let (_, response) = post_json(&server, "WaitForSettlement", request).await;
+    let status = &response["results"][0]["status"];
+    assert_eq!(status["stage"], "STAGE_SETTLED", "{response}");
+    let credit = status["outputs"][0]["receipt"].as_object().unwrap();
+    assert_eq!(Vec::from_iter(credit.keys()), ["encoded"]);
 }
 
 #[tokio::test]
