@@ -23,5 +23,5 @@ saturated machine of 32 cores, that ended in a storm: five minutes later every c
 **The cost of the change:** an idle sequencer that gateways cannot reach hands over only at the first call, which then waits for about 5 s. Three simulation tests required a handover in an
 idle network. They now make one call, whose receipt must meet the deadline.
 
-The aggregator's leader still probes every second. It cannot tell a lost caller from an idle one, and its three pings do not grow with the network. It now repeats the comparison with a peer before it hands over for the
-gateways, which made the test of H10's starved gateways pass. That lowers the chance of such a handover, and does not exclude it.
+The aggregator's leader still probes every second. It cannot tell a lost caller from an idle one, and its three pings do not grow with the network. Before it hands over for the gateways, one peer must now pass three times
+in a row, a second apart, while the leader keeps failing. Gateways that run in bursts more than 2 s apart, as in H10's test, cannot cause that. Two rounds that either peer could win only made it unlikely.

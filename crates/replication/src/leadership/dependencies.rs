@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_runtime::{BoxFuture, HostTurn};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::faults::{LeaderFault, find_fitter_peer};
+use super::faults::{LeaderFault, find_fitter_peer, is_peer_fitter};
 use super::symptoms::ProbeSchedule;
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -145,17 +145,23 @@ pub(super) async fn check_dependencies(
     let factor = host.get_page().get_congestion_factor();
     schedule.record_failure(&suspects, &missing, factor, Instant::now());
     let is_overloaded = factor >= MIN_OVERLOAD_FACTOR;
-    // Each round excludes that the dependency has only answered between two of this leader's probes.
+    // A starved pool answers in short bursts, so one peer must pass in each of several rounds. The
+    // aggregator's leader probes without a symptom, and so needs one more.
+    let minor_round_count =
+        if context.peers.endpoint.get_node_id().get_chain().is_some() { 1 } else { 2 };
     let still_certifies = most_important <= LeaderDependency::Relayers;
-    let round_count = 1 + u32::from(still_certifies) + u32::from(is_overloaded);
-    let (fault, mut successor) = (LeaderFault::MissingDependencies(missing.clone()), None);
-    for _ in 0..round_count {
-        successor = Some(find_fitter_peer(context, &fault).await?);
+    let round_count = 1 + u32::from(still_certifies) * minor_round_count + u32::from(is_overloaded);
+    let fault = LeaderFault::MissingDependencies(missing.clone());
+    let successor = find_fitter_peer(context, &fault).await?;
+    for round in 0..round_count {
+        if round > 0 && !is_peer_fitter(context, successor, &fault).await {
+            return None;
+        }
         if Box::pin(list_missing_dependencies(context, &missing)).await < missing {
             return None;
         }
     }
     let may_move = !is_overloaded
         || take_turn(context, HostTurn::ShedLeadership, OVERLOADED_HANDOVER_TURN).await;
-    Some((successor.filter(|_| may_move)?, fault))
+    may_move.then_some((successor, fault))
 }

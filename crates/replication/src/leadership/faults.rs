@@ -251,14 +251,23 @@ async fn pause_if_congested(context: &ReplicaContext, interval: Duration) {
         .await;
 }
 
+pub(super) async fn is_peer_fitter(
+    context: &ReplicaContext,
+    peer: u8,
+    fault: &LeaderFault,
+) -> bool {
+    let response =
+        context.peers.call_peer(peer, &ControlRequest::CompareFitness(fault.clone())).await;
+    matches!(response, Ok(Response::IsFitter(true)))
+}
+
 /// Returns the first peer that reports that it is free of `fault`.
 pub(super) async fn find_fitter_peer(context: &ReplicaContext, fault: &LeaderFault) -> Option<u8> {
-    let request = &ControlRequest::CompareFitness(fault.clone());
-    let ask_peer = |peer| async move { (peer, context.peers.call_peer(peer, request).await) };
+    let ask_peer = |peer| async move { (peer, is_peer_fitter(context, peer, fault).await) };
     let mut responses =
         FuturesUnordered::from_iter(list_peers(context.peers.own_index).map(ask_peer));
     loop {
-        if let (peer, Ok(Response::IsFitter(true))) = responses.next().await? {
+        if let (peer, true) = responses.next().await? {
             return Some(peer);
         }
     }
