@@ -1,5 +1,7 @@
 //! `deploy`: the operator's commands for a network on several hosts.
 
+mod zone_report;
+
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
     ControllerOptions, Deployment, HostAddresses, NodeHealth, Operator, RegistryAdmin, Topology,
-    raise_open_file_limit,
+    ZoneModel, raise_open_file_limit,
 };
 use buttonwood_protocol::{ChainId, NodeId};
 use clap::{Args, Subcommand};
@@ -15,6 +17,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use self::zone_report::describe_zone_losses;
 use crate::arguments::GlobalOptions;
 use crate::backup::{back_up_network, verify_network_backup};
 use crate::failure::{Failure, FailureClass};
@@ -44,7 +47,11 @@ enum DeployCommand {
         force: bool,
     },
     /// Print each host's sequencers, and the nodes that are down or behind; fail if there are any
-    Status,
+    Status {
+        /// Also measure the hosts, and say whether this topology's other zones could carry a lost one's load
+        #[arg(long, value_name = "FILE")]
+        topology: Option<PathBuf>,
+    },
     /// Wait until every node runs and has caught up, so that any one host may be stopped
     Wait {
         /// Wait only for this host's nodes
@@ -123,7 +130,10 @@ pub async fn run_command(
             operator.wait_until_ready(deadline).await.map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))
         }
-        DeployCommand::Status => get_status(&open_with_hosts(root).await?).await,
+        DeployCommand::Status { topology } => {
+            let topology = topology.as_deref().map(Topology::read).transpose()?;
+            get_status(&open_with_hosts(root).await?, topology.as_ref().map(ZoneModel::new)).await
+        }
         DeployCommand::Wait { host } => {
             let deployment = open_with_hosts(root).await?;
             let mut nodes = Vec::new();
@@ -262,7 +272,7 @@ fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure>
         return Err(Failure::new(FailureClass::Usage, "DEPLOYMENT_EXISTS", message));
     }
     let topology = Topology::read(topology_file)?;
-    let hosts = topology.hosts.clone();
+    let (hosts, zone_model) = (topology.hosts.clone(), ZoneModel::new(&topology));
     Deployment::remove_incomplete(root)?;
     let deployment = topology.generate(root).map_err(Failure::from_admin_error)?;
     let hosts = hosts.iter().map(|host| {
@@ -280,11 +290,21 @@ fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure>
         "network": deployment.get_network_id().to_string(),
         "directory": deployment.get_root().display().to_string(),
         "hosts": Vec::from_iter(hosts),
+        "zone_losses": describe_zone_losses(&zone_model, &deployment, None),
         "gateways": deployment.list_gateway_urls(),
     }))
 }
 
-async fn get_status(deployment: &Deployment) -> Result<Value, Failure> {
+async fn get_status(
+    deployment: &Deployment,
+    zone_model: Option<ZoneModel>,
+) -> Result<Value, Failure> {
+    // First, because the check of every node is a load too.
+    let mut zone_losses = None;
+    if let Some(model) = &zone_model {
+        let busy_fractions = Operator::new(deployment)?.measure_busy_fractions().await;
+        zone_losses = Some(describe_zone_losses(model, deployment, Some(&busy_fractions)));
+    }
     let host_nodes =
         deployment.list_hosts().into_iter().map(|host| list_checked_nodes(deployment, &host));
     let nodes = host_nodes.collect::<Result<Vec<_>, _>>()?.concat();
@@ -313,7 +333,10 @@ async fn get_status(deployment: &Deployment) -> Result<Value, Failure> {
         problem_count += host_problems.len();
         problems.extend(host_problems.into_iter().take(MAX_LISTED_PROBLEMS));
     }
-    let report = json!({ "hosts": hosts, "problems": problems });
+    let mut report = json!({ "hosts": hosts, "problems": problems });
+    if let Some(zone_losses) = zone_losses {
+        report["zone_losses"] = zone_losses;
+    }
     if problem_count == 0 {
         return Ok(report);
     }

@@ -9,6 +9,7 @@
 mod admin;
 mod deployment;
 mod generate;
+mod host_usage;
 mod init_marker;
 mod local_cluster;
 mod loopback_ports;
@@ -46,4 +47,4 @@ pub use object_store_spec::ObjectStoreSpec;
 pub use operator::Operator;
 pub use placement::{ControllerOptions, NodeMove, TopologyPlan, apply_topology, run_controller};
 pub use spec::{ChainSpec, NetworkSpec, RoleSettings};
-pub use topology::{HostAddresses, HostRole, HostSpec, Topology};
+pub use topology::{HostAddresses, HostRole, HostSpec, Topology, ZoneLoss, ZoneModel};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use buttonwood_deployment::object_store::read_credential_file;
 use buttonwood_deployment::{
-    ConfigError, Deployment, HostAddresses, LoadedNode, Topology, TopologyPlan,
+    ConfigError, Deployment, HostAddresses, LoadedNode, Topology, TopologyPlan, ZoneModel,
 };
 use buttonwood_protocol::{Address, Amount, ChainId, GroupId, KeyHolder, NodeId};
 use tempfile::TempDir;
@@ -327,4 +327,36 @@ fn the_key_of_one_holder_is_not_added_to_another() {
         assert!(error.to_string().contains(expected), "{error}");
     }
     assert_eq!(list_files(root.path()), files);
+}
+
+fn estimate_zone_losses(zones: &str) -> Vec<buttonwood_deployment::ZoneLoss> {
+    let hosts = zones.chars().enumerate().map(|(index, zone)| {
+        format!("{{ name = \"h{index}\", zone = \"{zone}\", address = \"10.0.0.{index}\" }},")
+    });
+    let text = format!("chain_count = 60\nhosts = [{}]", String::from_iter(hosts));
+    let (topology, root) = (read_topology(&text, "").unwrap(), tempfile::tempdir().unwrap());
+    ZoneModel::new(&topology).estimate_losses(&topology.generate(root.path()).unwrap())
+}
+
+#[test]
+fn the_other_two_zones_carry_a_lost_ones_load_only_with_slack() {
+    let losses = estimate_zone_losses("abcabc");
+    assert_eq!(losses.len(), 3);
+    for loss in losses {
+        let limit = loss.compute_max_busy_fraction();
+        assert!(!loss.stops_settlement && (0.5..0.8).contains(&limit), "{loss:?}");
+        let judge = |host_count: usize, busy_fraction: f64| {
+            let hosts = (0..host_count).map(|index| (format!("h{index}"), busy_fraction));
+            loss.is_load_carried(&hosts.collect())
+        };
+        let verdicts = [judge(6, limit - 0.01), judge(6, limit + 0.01), judge(3, 0.1)];
+        assert_eq!(verdicts, [Some(true), Some(false), None]);
+    }
+}
+
+#[test]
+fn the_loss_of_a_zone_with_two_replicas_of_a_group_stops_settlement() {
+    let losses = estimate_zone_losses("aab");
+    assert_eq!(Vec::from_iter(losses.iter().map(|loss| loss.stops_settlement)), [true, false]);
+    assert_eq!(losses[0].is_load_carried(&BTreeMap::new()), Some(false));
 }

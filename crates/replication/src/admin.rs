@@ -97,6 +97,7 @@ pub(crate) enum AdminRequest {
         fenced_index: u8,
         next_incarnation: u64,
     },
+    GetBusyPercent,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -107,6 +108,16 @@ pub(crate) enum AdminResponse {
     NotReady(String),
     Status(ReplicaStatus),
     LogSynced(SyncedLog),
+    BusyPercent(Option<u8>),
+}
+
+/// Returns how much of the host of replica `node` is not spare, or `None` if that host cannot measure it.
+pub async fn fetch_busy_percent(caller: &Endpoint, node: NodeId) -> Result<Option<u8>, AdminError> {
+    match call_admin(caller, node, &AdminRequest::GetBusyPercent, STATUS_TIMEOUT).await {
+        Ok(AdminResponse::BusyPercent(percent)) => Ok(percent),
+        Ok(_) => Err(report_unexpected_response(node)),
+        Err(cause) => Err(AdminError::Unreachable { node, cause }),
+    }
 }
 
 /// Bootstraps `group`, whose replicas must all be running and empty. Replica `first_leader`
@@ -126,7 +137,11 @@ pub async fn initialize_group(
                 return Err(AdminError::AlreadyInitialized(NodeId::Replica { group, index }));
             }
             Ok(AdminResponse::Refused(cause)) => return Err(AdminError::Refused { node, cause }),
-            Ok(AdminResponse::Status(_) | AdminResponse::LogSynced(_)) => {
+            Ok(
+                AdminResponse::Status(_)
+                | AdminResponse::LogSynced(_)
+                | AdminResponse::BusyPercent(_),
+            ) => {
                 return Err(report_unexpected_response(node));
             }
             Ok(AdminResponse::NotReady(cause)) => AdminError::NotReady { node, cause },
@@ -194,6 +209,11 @@ pub(crate) async fn serve_admin(
             match request {
                 AdminRequest::Initialize { request_id } => server.initialize(request_id).await,
                 AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.context)),
+                AdminRequest::GetBusyPercent => {
+                    let load = server.context.peers.endpoint.get_host().get_load();
+                    let percent = || (100.0 * (1.0 - load.spare_cores / load.cores)) as u8;
+                    AdminResponse::BusyPercent((load.cores > 0.0).then(percent))
+                }
                 AdminRequest::SyncLogBehindFence { fenced_index, next_incarnation } => {
                     server.sync_log_behind_fence(fenced_index, next_incarnation).await
                 }

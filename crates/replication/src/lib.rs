@@ -50,7 +50,8 @@ mod types;
 mod watermark;
 
 pub use admin::{
-    ReplicaStatus, SyncedLog, get_replica_status, initialize_group, sync_log_behind_fence,
+    ReplicaStatus, SyncedLog, fetch_busy_percent, get_replica_status, initialize_group,
+    sync_log_behind_fence,
 };
 pub use backup::{
     BackupChunk, BackupStream, ImportedBackup, MAX_BACKUP_CHUNK_BYTES, ObjectClient,

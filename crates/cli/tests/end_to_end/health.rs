@@ -162,3 +162,24 @@ fn deploy_checks_fail_while_every_node_runs_but_a_sequencer_gets_no_certificate(
     hosts.run(&format!("{operator} pause-chain 2")).expect_json();
     hosts.run("deploy wait").expect_json();
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn deploy_status_measures_the_hosts_that_would_carry_a_lost_zone() {
+    let hosts = Hosts::start();
+    let mut report = serde_json::Value::Null;
+    wait_until("every host has reported its load", || {
+        let outcome = hosts.run("deploy status --topology topology.toml");
+        report = serde_json::from_str(&outcome.stdout).unwrap();
+        let losses = report["zone_losses"].as_array().unwrap();
+        losses.iter().all(|loss| loss["is_load_carried"].is_boolean())
+    });
+    let losses = report["zone_losses"].as_array().unwrap();
+    assert_eq!(losses.len(), 3, "{report}");
+    for loss in losses {
+        assert_eq!(loss["stops_settlement"], false, "{loss}");
+        assert!((30..90).contains(&loss["max_busy_percent"].as_u64().unwrap()), "{loss}");
+        let busy_percent = loss["its_busy_percent"].as_u64().unwrap();
+        assert!(loss["is_load_carried"] == (busy_percent < 90) || busy_percent == 90, "{loss}");
+    }
+}

@@ -14,6 +14,7 @@ pub(crate) use self::host_spec::check_name;
 pub use self::host_spec::{HostAddresses, HostRole, HostSpec};
 use self::placement::place_nodes;
 pub(crate) use self::placement::{Replanner, get_preferred_leader};
+pub use self::placement::{ZoneLoss, ZoneModel};
 use crate::error::refuse_spec;
 use crate::generate::{NodeLocation, generate_files};
 use crate::placement::{Hosting, initialize_placement};

@@ -4,6 +4,7 @@
 //! sequencer, and the replica with the next index takes over when that one's host is gone.
 
 mod replanner;
+mod zone_loss;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 
 pub(crate) use self::replanner::Replanner;
+pub use self::zone_loss::{ZoneLoss, ZoneModel};
 use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
 
 /// The rough cost of a sequencer of weight 1. All costs are relative to one of its followers.
