@@ -14,6 +14,9 @@ use buttonwood_bench::run::{
 use buttonwood_bench::scenario::{GenerateOptions, generate_trace};
 use clap::Parser;
 
+/// A larger trace derives its rows from its seed.
+const MAX_CSV_LINES: usize = 100_000_000;
+
 /// Each row allocates on one thread and frees on another, which is slow with glibc's allocator.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +33,9 @@ enum Command {
         options: GenerateOptions,
         #[arg(long)]
         output_directory: PathBuf,
+        /// Writes the seed in place of genesis.csv and transfers.csv [default: above 100 million lines]
+        #[arg(long)]
+        derive_rows: bool,
     },
     /// Writes the hosts' bundles for a run on other hosts.
     Prepare(PrepareOptions),
@@ -71,9 +77,12 @@ enum Command {
 
 fn execute_command(command: Command) -> anyhow::Result<Conclusion> {
     match command {
-        Command::Generate { options, output_directory } => {
+        Command::Generate { options, output_directory, derive_rows } => {
             let trace = generate_trace(&options)?;
-            trace.write(&output_directory)?;
+            match derive_rows || trace.allocations.len() + trace.transfers.len() > MAX_CSV_LINES {
+                true => trace.write_derivation(&output_directory, options)?,
+                false => trace.write(&output_directory)?,
+            }
             println!(
                 "wrote {} chains, {} wallets, {} transfers and {} faults to {}",
                 trace.chain_count,

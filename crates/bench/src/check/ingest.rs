@@ -2,6 +2,8 @@
 //!
 //! Every index in an event is validated here, so no look-up in a check is out of bounds.
 
+use std::mem::take;
+
 use anyhow::{Context, bail, ensure};
 use buttonwood_client::ErrorCode;
 use buttonwood_protocol::limits::MAX_CHAINS;
@@ -19,7 +21,7 @@ use crate::history::{
     Call, Epoch, Event, Failure, FaultImpact, HeaderId, ObservedExit, Receipt, Reply, Request,
     Route, Setup,
 };
-use crate::trace::{AccountIndex, TransferIndex};
+use crate::trace::{Account, AccountIndex, Allocation, TransferIndex};
 
 #[derive(Default)]
 pub(super) struct Ingest {
@@ -53,6 +55,8 @@ impl Ingest {
     pub fn apply_event(&mut self, event: Event) -> anyhow::Result<()> {
         match event {
             Event::Setup(setup) => self.apply_setup(*setup)?,
+            Event::Accounts(accounts) => self.add_accounts(accounts)?,
+            Event::Allocations(allocations) => self.add_allocations(allocations)?,
             Event::Transfers(transfers) => {
                 for transfer in &transfers {
                     self.validate_account(transfer.sender, transfer.source)?;
@@ -117,18 +121,27 @@ impl Ingest {
         Ok(())
     }
 
-    fn apply_setup(&mut self, setup: Setup) -> anyhow::Result<()> {
+    fn add_accounts(&mut self, accounts: Vec<Account>) -> anyhow::Result<()> {
+        accounts.iter().try_for_each(|account| self.get_chain(account.chain).map(drop))?;
+        self.facts.setup.accounts.extend(accounts);
+        Ok(())
+    }
+
+    fn add_allocations(&mut self, allocations: Vec<Allocation>) -> anyhow::Result<()> {
+        let setup = &mut self.facts.setup;
+        for account in allocations.iter().map(|allocation| allocation.account) {
+            ensure!((account as usize) < setup.accounts.len(), "account {account} is not defined");
+        }
+        setup.allocations.extend(allocations);
+        Ok(())
+    }
+
+    fn apply_setup(&mut self, mut setup: Setup) -> anyhow::Result<()> {
         let chain_count = setup.chain_count as usize;
         ensure!(self.facts.chains.is_empty(), "the history has a second setup");
         ensure!((1..=MAX_CHAINS).contains(&chain_count), "chain_count {chain_count} is invalid");
         self.facts.chains = vec![ChainFacts::default(); chain_count];
         self.machine_headers = vec![Headers::new(); chain_count];
-        for account in &setup.accounts {
-            self.get_chain(account.chain)?;
-        }
-        for account in setup.allocations.iter().map(|allocation| allocation.account) {
-            ensure!((account as usize) < setup.accounts.len(), "account {account} is not defined");
-        }
         for chain in &setup.dishonest_chains {
             self.get_chain(*chain)?.is_dishonest = true;
         }
@@ -137,8 +150,10 @@ impl Ingest {
         self.facts.transfers.try_reserve_exact(row_count)?;
         self.facts.progress.try_reserve_exact(row_count)?;
         self.facts.credits.try_reserve_exact(row_count + row_count / 8)?;
+        let (accounts, allocations) = (take(&mut setup.accounts), take(&mut setup.allocations));
         self.facts.setup = setup;
-        Ok(())
+        self.add_accounts(accounts)?;
+        self.add_allocations(allocations)
     }
 
     fn apply_epoch(
@@ -402,8 +417,8 @@ impl Ingest {
 
     /// Checks one machine's reads of heights on its own clock, and merges its headers.
     pub fn finish_machine(&mut self) -> anyhow::Result<()> {
-        ensure!(std::mem::take(&mut self.has_load_ended), "the load never ended");
-        std::mem::take(&mut self.machine_read_counts).check_replies(&mut self.violations);
+        ensure!(take(&mut self.has_load_ended), "the load never ended");
+        take(&mut self.machine_read_counts).check_replies(&mut self.violations);
         let Self { facts, violations, machine_headers, machine_height_reads, .. } = self;
         machine_headers.iter_mut().for_each(propagate_seen_times);
         machine_height_reads.retain(|read| {
@@ -412,7 +427,7 @@ impl Ingest {
         facts.height_reads.append(machine_height_reads);
         for ((id, chain), headers) in (0..).map(ChainId).zip(&mut facts.chains).zip(machine_headers)
         {
-            for (height, header) in std::mem::take(headers) {
+            for (height, header) in take(headers) {
                 insert_header(&mut chain.headers, id, height, header, violations);
             }
         }

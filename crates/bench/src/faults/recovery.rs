@@ -9,13 +9,16 @@ use buttonwood_messages::chain::{
 use buttonwood_protocol::{ChainId, GroupId};
 use buttonwood_replication::{Role, get_replica_status};
 use buttonwood_transport::{Endpoint, RpcClient};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::FaultContext;
 use crate::history::Event;
 
-/// All groups are compared concurrently until then. It covers an empty replica's catch-up.
+/// Bounds the open connections. A group is compared at least once, even after the timeout.
+const MAX_CONCURRENT_GROUPS: usize = 512;
+/// For all groups. It covers an empty replica's catch-up.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -117,8 +120,8 @@ impl FaultContext {
 
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         let groups = honest_chains.iter().copied().map(GroupId::Chain).chain([GroupId::Aggregator]);
-        join_all(groups.map(|group| self.wait_until_identical(group, deadline, &get_endpoint)))
-            .await;
+        let compare = |group| self.wait_until_identical(group, deadline, &get_endpoint);
+        stream::iter(groups).for_each_concurrent(MAX_CONCURRENT_GROUPS, compare).await;
 
         harness.pending_claims.close();
         if timeout_at(deadline, harness.pending_claims.wait()).await.is_err() {

@@ -14,7 +14,6 @@ use tokio::time::{Instant, interval};
 
 use super::Injection;
 use super::rogue::{compute_duration, get_target_chain, record_violation};
-use crate::load::derive_wallet_key;
 use crate::trace::FaultTarget;
 
 const CLIENT_COUNT: usize = 4;
@@ -50,7 +49,7 @@ impl Injection<'_> {
     async fn run_flooding_client(&self, index: usize, rate: f64) -> anyhow::Result<()> {
         let client = self.load.get_client().open_connection(index);
         let mut submitter = client.with_retry_policy(RetryPolicy::none()).open_submitter();
-        let key = derive_wallet_key(rand::random());
+        let key = buttonwood_protocol::SecretKey::from_seed(rand::random());
         let SignedOperation { signer, signature, .. } =
             self.draw_withdrawal()?.sign(client.get_network_id(), &key);
         let (started_at, mut ticks, mut due_count) = (Instant::now(), interval(BATCH_INTERVAL), 0);

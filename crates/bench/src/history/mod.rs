@@ -17,6 +17,9 @@ use buttonwood_protocol::{
 use crate::trace::{Account, AccountIndex, Allocation, Transfer, TransferIndex};
 pub use file::{CallBuffer, CallSink, Recorder, get_history_file_name, read_history};
 
+/// The most rows, accounts or allocations in one event, so that no large buffer is needed.
+pub const ITEMS_PER_EVENT: usize = 10_000;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Event {
     /// The first event.
@@ -84,6 +87,9 @@ pub enum Event {
         read_type: ReadType,
         latency_us: Option<u32>,
     },
+    /// These two continue the lists of the setup.
+    Accounts(Vec<Account>),
+    Allocations(Vec<Allocation>),
 }
 
 #[derive(

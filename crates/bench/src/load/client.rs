@@ -3,6 +3,7 @@
 //! A call through the gateways retries until it has a final result, so its caller bounds it with a
 //! timeout or cancels it. A call to a replica makes one attempt.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ use crate::trace::{AccountIndex, TransferIndex};
 const RETRY_DEADLINE: Duration = Duration::from_secs(86_400);
 /// Keeps the streams of one HTTP/2 connection below a server's usual limit.
 const CREDIT_STREAMS_PER_CONNECTION: u32 = 64;
+/// A large network has more replicas than a process has open files.
+const MAX_REPLICA_CONNECTIONS: usize = 1_024;
 
 pub struct RecordingClient {
     table: TransferTable,
@@ -37,6 +40,8 @@ pub struct RecordingClient {
     stream_clients: Vec<Client>,
     /// Each replica's URL, and its client from the first call on.
     replicas: Mutex<HashMap<NodeId, (String, Option<Client>)>>,
+    /// The replicas that have a client, oldest first.
+    connected_replicas: Mutex<VecDeque<NodeId>>,
 }
 
 /// The URLs. The load is spread over the nearby gateways, and fails over to the distant ones.
@@ -83,6 +88,7 @@ impl RecordingClient {
             replicas: Mutex::new(
                 replica_urls.into_iter().map(|(node, url)| (node, (url, None))).collect(),
             ),
+            connected_replicas: Mutex::default(),
             table,
             recorder,
         })
@@ -112,7 +118,14 @@ impl RecordingClient {
             return Ok(client.clone());
         }
         let new_client = self.gateway_clients[0].with_urls(&[url])?;
-        Ok(client.insert(new_client.with_retry_policy(RetryPolicy::none())).clone())
+        let new_client = client.insert(new_client.with_retry_policy(RetryPolicy::none())).clone();
+        let mut connected = self.connected_replicas.lock();
+        connected.push_back(node);
+        if connected.len() > MAX_REPLICA_CONNECTIONS {
+            let oldest = connected.pop_front().and_then(|node| replicas.get_mut(&node));
+            oldest.expect("no replica is removed").1 = None;
+        }
+        Ok(new_client)
     }
 
     /// Sends the later direct calls for the replica `node` to `url`.

@@ -3,15 +3,18 @@
 //!
 //! A step that fails or times out leaves a gap in the history, which its check reports.
 
+use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_audit::audit_chain;
 use buttonwood_client::Client;
 use buttonwood_client::messages::chain::{MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
 use buttonwood_protocol::{ChainId, Height};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Load;
 use crate::history::{Event, Route};
@@ -31,13 +34,13 @@ const MAX_CONCURRENT_LOOKUPS: usize = 256;
 /// is known. The look-ups follow the streams, so every exit of a streamed epoch is known.
 /// `wait_for_shards` returns once every shard has stopped its streams.
 pub async fn read_final_state(
-    load: &Load,
+    load: &Arc<Load>,
     honest_chains: &[ChainId],
     wait_for_shards: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let client = load.get_client();
     let (trace, shard) = (client.get_table().get_trace(), client.get_table().get_shard());
-    let chains =
+    let mut chains =
         Vec::from_iter(honest_chains.iter().copied().filter(|chain| shard.has_chain(*chain)));
     let has_honest_source = |index: &TransferIndex| {
         honest_chains.binary_search(&client.get_table().get_transfer(*index).source).is_ok()
@@ -54,12 +57,15 @@ pub async fn read_final_state(
         accounts_by_chain[account.chain.0 as usize].push(index);
     }
     let max_balance_counts = compute_max_balance_counts(trace);
-    stream::iter(&chains)
-        .for_each_concurrent(MAX_CONCURRENT_CHAINS, |chain| {
-            let batches = split_accounts(&accounts_by_chain[chain.0 as usize], &max_balance_counts);
-            read_balances(load, *chain, batches)
-        })
-        .await;
+    // The largest go first, so that none is left to run alone.
+    chains.sort_by_key(|chain| Reverse(accounts_by_chain[chain.0 as usize].len()));
+    let read_chain = |chain: &ChainId| {
+        let batches = split_accounts(&accounts_by_chain[chain.0 as usize], &max_balance_counts);
+        let batches = batches.into_iter().map(<[_]>::to_vec).collect();
+        AbortOnDropHandle::new(tokio::spawn(read_balances(load.clone(), *chain, batches)))
+    };
+    let reads = stream::iter(&chains).map(read_chain).buffer_unordered(MAX_CONCURRENT_CHAINS);
+    reads.try_collect::<()>().await?;
     load.stop_streams().await;
     wait_for_shards.await?;
 
@@ -140,10 +146,10 @@ fn split_accounts<'a>(
     batches
 }
 
-async fn read_balances(load: &Load, chain: ChainId, batches: Vec<&[AccountIndex]>) {
+async fn read_balances(load: Arc<Load>, chain: ChainId, batches: Vec<Vec<AccountIndex>>) {
     let mut height = Height(0);
     for accounts in batches {
-        let read = load.get_client().get_balances(Route::Gateways, chain, accounts, true);
+        let read = load.get_client().get_balances(Route::Gateways, chain, &accounts, true);
         let Ok(Ok(balances)) = timeout(READ_TIMEOUT, read).await else { break };
         height = height.max(balances.height);
     }

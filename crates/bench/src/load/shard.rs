@@ -18,11 +18,6 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Returns the shard that holds the whole trace.
-    pub fn from_trace(trace: &Trace) -> Self {
-        Self { index: 0, shard_count: 1, owners: vec![0; trace.chain_count as usize] }
-    }
-
     /// Returns shard `index` of `shard_count`, which have about equal numbers of rows.
     pub fn split_trace(trace: &Trace, index: u32, shard_count: u32) -> Self {
         // A chain without rows still has a stream, balances and an audit.
@@ -65,16 +60,5 @@ impl Shard {
 
     pub fn iterate_chains(&self) -> impl Iterator<Item = ChainId> + Clone {
         (0..self.owners.len() as u32).map(ChainId).filter(|chain| self.has_chain(*chain))
-    }
-
-    /// Returns, by account, whether the shard needs its address.
-    pub(super) fn mark_accounts(&self, trace: &Trace) -> Vec<bool> {
-        let mut is_needed =
-            Vec::from_iter(trace.accounts.iter().map(|account| self.has_chain(account.chain)));
-        let senders = trace.transfers.iter().filter(|row| self.has_row(row)).map(|row| row.sender);
-        for account in senders.chain(trace.reserved_accounts.iter().flatten().copied()) {
-            is_needed[account as usize] = true;
-        }
-        is_needed
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use buttonwood_protocol::{
-    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, SecretKey, Signature,
+    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, PublicKey, Signature,
     SignedOperation, TransferId, WalletKey,
 };
 use buttonwood_runtime::Host;
@@ -14,15 +14,15 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 use tokio::sync::Notify;
 
+use super::signing::sign_operations;
 use super::transfer_id::invert_transfer_id;
-use super::{Shard, Wallets, build_transfer_id, derive_wallet_key};
-use crate::history::{Event, ObservedExit, Recorder};
+use super::{Shard, Wallets, build_transfer_id};
+use crate::history::{Event, ITEMS_PER_EVENT, ObservedExit, Recorder};
 use crate::trace::{Trace, Transfer, TransferIndex};
 
 /// Long enough that no operation expires in any run.
 const OPERATION_LIFETIME_MS: u64 = 30 * 86_400_000;
 const ROWS_PER_SIGNING_TASK: usize = 1_024;
-const ROWS_PER_EVENT: usize = 10_000;
 
 /// The source has given a receipt or a final error.
 const ANSWERED: u8 = 1;
@@ -37,8 +37,8 @@ pub struct TransferTable {
     recorder: Arc<Recorder>,
     network: NetworkId,
     valid_until_ms: u64,
-    /// Of the shard's rows, in order of sender.
-    signatures: Vec<Signature>,
+    /// Of the shard's rows, in their order.
+    signatures: Vec<(WalletKey, Signature)>,
     /// By row: an index into `signatures`, or beyond it for another shard's row.
     signature_indexes: Vec<u32>,
     /// By row.
@@ -62,7 +62,7 @@ impl TransferTable {
         genesis: &Genesis,
         recorder: Arc<Recorder>,
     ) -> Self {
-        for rows in trace.transfers.chunks(ROWS_PER_EVENT).filter(|_| shard.is_first()) {
+        for rows in trace.transfers.chunks(ITEMS_PER_EVENT).filter(|_| shard.is_first()) {
             recorder.record_event(&Event::Transfers(rows.to_vec()));
         }
         // Another shard's row starts as finished.
@@ -89,33 +89,40 @@ impl TransferTable {
         table
     }
 
-    /// Deriving a key costs as much as a signature, so the rows are signed in order of sender.
-    fn sign_rows(&self) -> (Vec<Signature>, Vec<u32>) {
+    /// Signing ahead leaves the load generator's cores to the load.
+    fn sign_rows(&self) -> (Vec<(WalletKey, Signature)>, Vec<u32>) {
         let rows = &self.trace.transfers;
         let own_rows = (0..).zip(rows).filter(|(_, row)| self.shard.has_row(row));
-        let mut order = Vec::from_iter(own_rows.map(|(index, row)| (row.sender, index)));
-        order.par_sort_unstable();
-        let mut signatures = vec![Signature([0; 64]); order.len()];
+        let own_rows = Vec::from_iter(own_rows.map(|(index, _)| index));
+        let blank = (WalletKey::Ed25519(PublicKey([0; 32])), Signature([0; 64]));
+        let mut signatures = Vec::from_par_iter(rayon::iter::repeat_n(blank, own_rows.len()));
         let tasks = signatures.par_chunks_mut(ROWS_PER_SIGNING_TASK);
-        tasks.zip(order.par_chunks(ROWS_PER_SIGNING_TASK)).for_each(|(signatures, order)| {
-            let mut signatures = signatures.iter_mut();
-            for sender_rows in order.chunk_by(|left, right| left.0 == right.0) {
-                let key = self.derive_sender_key(&rows[sender_rows[0].1 as usize]);
-                for (&(_, index), signature) in sender_rows.iter().zip(&mut signatures) {
-                    let operation = self.build_operation(index, &rows[index as usize]);
-                    *signature = operation.sign(self.network, &key).signature;
-                }
+        tasks.zip(own_rows.par_chunks(ROWS_PER_SIGNING_TASK)).for_each(|(signatures, indexes)| {
+            let get_row = |index: TransferIndex| &rows[index as usize];
+            let senders =
+                indexes.iter().map(|index| (*index, self.get_sender_wallet(get_row(*index))));
+            let senders = Vec::from_iter(senders);
+            let build_operation = |index| self.build_operation(index, get_row(index));
+            let signed = sign_operations(self.network, &senders, build_operation);
+            for (signature, signed) in signatures.iter_mut().zip(signed) {
+                *signature = (signed.signer, signed.signature);
             }
         });
         let mut signature_indexes = vec![u32::MAX; rows.len()];
-        for (signature_index, (_, index)) in (0..).zip(order) {
+        for (signature_index, index) in (0..).zip(own_rows) {
             signature_indexes[index as usize] = signature_index;
         }
         (signatures, signature_indexes)
     }
 
-    fn derive_sender_key(&self, transfer: &Transfer) -> SecretKey {
-        derive_wallet_key(self.trace.accounts[transfer.sender as usize].wallet)
+    fn get_sender_wallet(&self, transfer: &Transfer) -> u64 {
+        self.trace.accounts[transfer.sender as usize].wallet
+    }
+
+    fn sign_operation(&self, index: TransferIndex, operation: &Operation) -> SignedOperation {
+        let senders = [(index, self.get_sender_wallet(&self.get_transfer(index)))];
+        let signed = sign_operations(self.network, &senders, |_| operation.clone()).next();
+        signed.expect("there is one for each transfer")
     }
 
     fn build_output(&self, transfer: &Transfer) -> Output {
@@ -195,7 +202,7 @@ impl TransferTable {
         let action =
             Action::Withdraw { outputs: vec![self.build_output(&transfer); count as usize] };
         let operation = Operation { action, ..self.build_operation(first_index, &transfer) };
-        operation.sign(self.network, &self.derive_sender_key(&transfer))
+        self.sign_operation(first_index, &operation)
     }
 
     /// From now on, each exit of the batch matches the copy that its position names.
@@ -248,12 +255,10 @@ impl TransferTable {
         let transfer = self.get_transfer(index);
         let operation = self.build_operation(index, &transfer);
         let signature_index = self.signature_indexes.get(index as usize);
-        let Some(&signature) = signature_index.and_then(|it| self.signatures.get(*it as usize))
-        else {
-            return operation.sign(self.network, &self.derive_sender_key(&transfer));
-        };
-        let signer = WalletKey::Ed25519(self.wallets.get_public_key(transfer.sender));
-        SignedOperation { signer, operation, signature }
+        match signature_index.and_then(|index| self.signatures.get(*index as usize)) {
+            Some(&(signer, signature)) => SignedOperation { signer, operation, signature },
+            None => self.sign_operation(index, &operation),
+        }
     }
 
     /// Compares every field of `exit` with the transfer that its transfer id names.
@@ -324,7 +329,7 @@ impl TransferTable {
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_protocol::{Address, ChainId, ClaimMode, PublicKey};
+    use buttonwood_protocol::{Address, ChainId, ClaimMode};
 
     use super::*;
     use crate::scenario::{GenerateOptions, generate_trace};
@@ -355,8 +360,8 @@ mod tests {
             std::time::Instant::now(),
         )
         .unwrap();
-        let shard = Shard::from_trace(&trace);
-        let wallets = Wallets::derive(&trace, &shard);
+        let shard = Shard::split_trace(&trace, 0, 1);
+        let wallets = Wallets::derive(&trace);
         let table = TransferTable::new(trace.clone(), shard, wallets, &genesis, recorder.into());
         let index = table.add_transfer(Transfer { claim_delay_ms: None, ..trace.transfers[0] });
         assert_eq!(index as usize, trace.transfers.len());

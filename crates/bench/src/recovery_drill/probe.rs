@@ -5,7 +5,7 @@ use buttonwood_client::{Client, ErrorCode, Wallet, generate_transfer_id};
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, OperationReceipt, Output, TokenId};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::load::derive_wallet_key;
+use crate::load::{SEEDED_WALLET, get_seeded_key};
 use crate::trace::{Account, Allocation, Trace};
 
 const FIRST_BALANCE: u128 = 1_000_000;
@@ -20,13 +20,12 @@ pub struct Probe {
 impl Probe {
     /// Funds a new wallet on every chain of `trace`.
     pub fn add_to_trace(trace: &mut Trace) -> Self {
-        let wallet = trace.accounts.iter().map(|account| account.wallet + 1).max().unwrap_or(0);
         for chain in (0..trace.chain_count).map(ChainId) {
             let account = trace.accounts.len() as u32;
-            trace.accounts.push(Account { chain, wallet });
+            trace.accounts.push(Account { chain, wallet: SEEDED_WALLET });
             trace.allocations.push(Allocation { account, token: 0, amount: FIRST_BALANCE });
         }
-        let wallet = Wallet::new(derive_wallet_key(wallet));
+        let wallet = Wallet::new(get_seeded_key());
         Self { wallet, token: trace.get_token_id(0), chain_count: trace.chain_count }
     }
 

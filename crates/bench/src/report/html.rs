@@ -8,7 +8,7 @@ use crate::check::Facts;
 
 const SLOWEST_CHAIN_COUNT: usize = 10;
 const STYLE: &str = "body{font:15px system-ui,sans-serif;max-width:60rem;margin:2rem auto;\
-    padding:0 1rem;color:#222;background:#fff}pre{white-space:pre-wrap;background:#f4f4f4;\
+    padding:0 1rem;color:#222;background:#fff}pre{white-space:pre-wrap;font-size:13px;background:#f4f4f4;\
     padding:1rem}td,th{padding:.2rem .8rem;text-align:right;border-bottom:1px solid #ddd}\
     table{border-collapse:collapse}";
 

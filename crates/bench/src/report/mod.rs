@@ -8,6 +8,7 @@ mod latency;
 mod quarters;
 mod reads;
 mod tables;
+mod time_table;
 mod timeline;
 mod windows;
 
@@ -25,6 +26,7 @@ use faults::{FaultSummary, summarize_faults};
 use latency::{Latency, Percentiles};
 use quarters::{Quarter, compute_quarters};
 use reads::Reads;
+use time_table::TimeTable;
 use timeline::{Interval, compute_intervals};
 use windows::Windows;
 
@@ -46,8 +48,10 @@ pub struct RunMeasurements {
     /// The sums over `hosts`.
     #[serde(flatten)]
     pub resources: ResourceUsage,
-    /// The load machines and the monitored hosts.
+    /// The load machines and the monitored hosts, and then the parts of this machine.
     pub hosts: Vec<HostUsage>,
+    #[serde(skip)]
+    pub node_metrics: crate::usage::NodeMetrics,
 }
 
 /// `report.json`. `docs/benchmark.md` describes each field.
@@ -79,6 +83,7 @@ pub struct Report {
     measurements: RunMeasurements,
     quarters: Vec<Quarter>,
     reads: Reads,
+    time_table: TimeTable,
     latency: LatencySummary,
 }
 
@@ -166,7 +171,8 @@ impl Report {
                 facts.convert_to_trace_ms(progress.first_sent_us.unwrap_or(facts.load_ended_us));
             max_send_delay_ms = max_send_delay_ms.max(sent_ms - i64::from(row.time_ms));
         }
-        let faults = summarize_faults(facts);
+        let (faults, latency) =
+            rayon::join(|| summarize_faults(facts), || LatencySummary::compute(facts));
         let drop_counts =
             faults.iter().filter_map(|fault| fault.counts.get(UNSYNCED_WRITES_DROPPED));
         Self {
@@ -195,9 +201,10 @@ impl Report {
                 .collect(),
             direct_reply_count: facts.direct_reply_count,
             quarters: compute_quarters(facts, &measurements.resources.resource_samples),
+            time_table: TimeTable::compute(facts, &measurements, &latency.by_chain),
             measurements,
             reads: Reads::compute(facts),
-            latency: LatencySummary::compute(facts),
+            latency,
         }
     }
 }
@@ -240,7 +247,7 @@ impl fmt::Display for Report {
                  p99 {chain_p99_ms} ms"
             )?;
         }
-        write!(formatter, "{}", self.reads)?;
+        write!(formatter, "{}{}", self.reads, self.time_table)?;
         let resources = &self.measurements.resources;
         let cores = format_pairs(&resources.cpu_seconds, |seconds| {
             format!("{:.2}", seconds / timed_seconds)
@@ -303,8 +310,9 @@ pub fn write_outputs(
     verdict: &Verdict,
     measurements: RunMeasurements,
 ) -> anyhow::Result<Report> {
-    tables::write_tables(directory, &verdict.facts)?;
-    let report = Report::new(verdict, measurements);
+    let write_tables = || tables::write_tables(directory, &verdict.facts);
+    let (result, report) = rayon::join(write_tables, || Report::new(verdict, measurements));
+    result?;
     let json = serde_json::to_string_pretty(&report)? + "\n";
     for (name, text) in
         [("report.json", json), ("report.html", html::render_page(&report, &verdict.facts))]

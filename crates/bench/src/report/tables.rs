@@ -7,33 +7,33 @@ use rayon::slice::ParallelSliceMut;
 
 use super::latency::Latency;
 use crate::check::{Facts, Outcome};
-use crate::output_file::{OptionalField, write_csv};
+use crate::output_file::{OptionalField, write_csv, write_large_csv};
 use crate::trace::Account;
 
 pub(super) fn write_tables(directory: &Path, facts: &Facts) -> anyhow::Result<()> {
     let columns = ["row_index", "outcome", "latency_ms", "source_position", "destination_height"];
-    write_csv(&directory.join("transfers.csv"), &columns, |file| {
-        facts.iterate_rows().try_for_each(|(index, row, progress)| {
-            let outcome = facts.get_outcome(row, progress);
-            let credit = facts.get_credit(progress).filter(|_| outcome != Outcome::Unfinished);
-            let latency =
-                OptionalField(Latency::from_outcome(outcome).and_then(Latency::get_milliseconds));
-            let position = progress.execution.map(|exit| exit.position);
-            let position = OptionalField(position.or(credit.map(|credit| credit.position)));
-            let height = OptionalField(credit.map(|credit| credit.height));
-            writeln!(file, "{index},{},{latency},{position},{height}", <&str>::from(outcome))
-        })
+    let row_count = facts.transfers.len().min(facts.setup.row_count as usize);
+    write_large_csv(&directory.join("transfers.csv"), &columns, row_count, |file, index| {
+        let (row, progress) = (&facts.transfers[index], &facts.progress[index]);
+        let outcome = facts.get_outcome(row, progress);
+        let credit = facts.get_credit(progress).filter(|_| outcome != Outcome::Unfinished);
+        let latency =
+            OptionalField(Latency::from_outcome(outcome).and_then(Latency::get_milliseconds));
+        let position = progress.execution.map(|exit| exit.position);
+        let position = OptionalField(position.or(credit.map(|credit| credit.position)));
+        let height = OptionalField(credit.map(|credit| credit.height));
+        writeln!(file, "{index},{},{latency},{position},{height}", <&str>::from(outcome))
     })?;
 
     let mut reads = Vec::from_iter(facts.balance_reads.iter().filter(|read| read.is_final));
     reads.par_sort_by_key(|read| facts.setup.accounts[read.account as usize]);
-    write_csv(&directory.join("balances.csv"), &["chain", "wallet", "token", "amount"], |file| {
-        reads.iter().try_for_each(|read| {
-            let Account { chain, wallet } = facts.setup.accounts[read.account as usize];
-            let mut balances = read.balances.iter();
-            balances.try_for_each(|(token, amount)| {
-                writeln!(file, "{chain},{wallet},{},{amount}", token.index)
-            })
+    let columns = ["chain", "wallet", "token", "amount"];
+    write_large_csv(&directory.join("balances.csv"), &columns, reads.len(), |file, index| {
+        let read = reads[index];
+        let Account { chain, wallet } = facts.setup.accounts[read.account as usize];
+        let mut balances = read.balances.iter();
+        balances.try_for_each(|(token, amount)| {
+            writeln!(file, "{chain},{wallet},{},{amount}", token.index)
         })
     })?;
 

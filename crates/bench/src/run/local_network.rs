@@ -7,9 +7,10 @@ use buttonwood_deployment::{
 use buttonwood_protocol::NodeId;
 
 use super::{Run, network, remote};
-use crate::faults::ClusterDisk;
-use crate::hosts::{HostPlan, confine_command};
+use crate::faults::{ClusterDisk, FaultContext};
+use crate::hosts::{Cores, HostPlan, confine_command};
 use crate::load::Wallets;
+use crate::usage::{LOAD_GENERATOR_ROLE, MachinePart, ProcessLister};
 
 /// `statfs`'s type of tmpfs on Linux.
 const TMPFS_MAGIC: i128 = 0x0102_1994;
@@ -73,6 +74,42 @@ impl Run<'_> {
             self.cores.is_oversubscribed.then(|| "host_cores=shared".into()),
         ];
         changes.into_iter().flatten().collect()
+    }
+
+    /// Returns the hosts, gateways and load generator that have cores of their own.
+    pub(super) fn list_machine_parts(&self, context: &FaultContext) -> Vec<MachinePart> {
+        let mut parts = Vec::new();
+        let mut add_part = |name: &str, cores: &Cores, list_processes: ProcessLister| {
+            parts.push(MachinePart { name: name.to_owned(), cores: cores.clone(), list_processes });
+        };
+        if let Some(hosts) = &context.hosts {
+            for (index, host) in hosts.get_hosts().iter().enumerate() {
+                let hosts = hosts.clone();
+                add_part(
+                    &host.name,
+                    &host.cores,
+                    Box::new(move || hosts.list_host_processes(index)),
+                );
+            }
+        } else if self.cores.is_divided() {
+            let gateways = self.cores.gateways.as_ref().map(|cores| ("gateways", cores));
+            for (name, cores) in [("nodes", &self.cores.hosts[0])].into_iter().chain(gateways) {
+                let (cluster, has_all) = (context.cluster.clone(), gateways.is_none());
+                let list_processes = move || {
+                    let mut processes = cluster.list_process_ids();
+                    processes.retain(|(node, _)| {
+                        has_all || matches!(node, NodeId::Gateway(_)) == (name == "gateways")
+                    });
+                    processes
+                };
+                add_part(name, cores, Box::new(list_processes));
+            }
+        }
+        if self.cores.is_divided() && self.cores.load != self.cores.hosts[0] {
+            let list_processes = || vec![(NodeId::Operator, std::process::id())];
+            add_part(LOAD_GENERATOR_ROLE, &self.cores.load, Box::new(list_processes));
+        }
+        parts
     }
 
     /// Makes the nodes that this process starts run on their cores. Beside hosts, those are dishonest

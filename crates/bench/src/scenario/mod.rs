@@ -1,6 +1,7 @@
 //! The named scenarios of `generate`. A new scenario is one more entry of [`SCENARIOS`].
 
 mod faults;
+mod growth;
 mod hosts;
 mod isolation;
 mod latency;
@@ -34,10 +35,13 @@ const PEAK: Workload = Workload {
     duration_s: 60,
     period_count: 1,
     busiest_chain_share: 0.3,
+    busiest_destination_share: None,
+    has_dormant_chains: false,
     shifts_busiest_chain: false,
     is_reversed: false,
     burst_duration_ms: 1_000,
     burst_multiplier: 2.0,
+    peak_multiplier: 1.0,
     manual_claim_share: 0.04,
     unclaimed_share: 0.01,
     max_claim_delay_ms: 5_000,
@@ -62,6 +66,7 @@ const SCENARIOS: &[Scenario] = &[
     performance::LEADER_DEATHS,
     performance::HOT_WALLETS,
     performance::HIGHEST_RATE,
+    performance::AUTOMATIC_RATE,
     performance::OVERLOAD,
     performance::DEEP_EXIT_TREE,
     performance::CLAIM_HISTORY,
@@ -82,6 +87,8 @@ const SCENARIOS: &[Scenario] = &[
     hosts::LARGE_NETWORK,
     hosts::ZIPF_RATE,
     hosts::ZIPF_NETWORK,
+    growth::GROWTH,
+    growth::GROWTH_ZONE_LOSS,
     hosts::HOSTS_BASELINE,
     hosts::SLOW_HOST,
     hosts::SLOW_HOST_QUOTA,
@@ -105,7 +112,7 @@ const SCENARIOS: &[Scenario] = &[
     random_faults::SPAM_AND_RANDOM_FAULTS,
 ];
 
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct GenerateOptions {
     /// The scenario's name.
     #[arg(long, value_parser = list_scenario_names())]

@@ -89,6 +89,13 @@ pub(super) const HIGHEST_RATE: Scenario = Scenario {
     extend_trace: None,
 };
 
+pub(super) const AUTOMATIC_RATE: Scenario = Scenario {
+    name: "automatic-rate",
+    description: "highest-rate without manual claims",
+    workload: Workload { manual_claim_share: 0.0, unclaimed_share: 0.0, ..HIGHEST_RATE.workload },
+    extend_trace: None,
+};
+
 pub(super) const OVERLOAD: Scenario = Scenario {
     name: "overload",
     description: "Twice the highest rate for 20 s, and then the time to settle the backlog",

@@ -11,6 +11,7 @@ mod tests;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, ClaimMode, TokenId};
 use foldhash::HashMap;
+use rayon::prelude::*;
 
 pub use fault::{
     AbuseMode, ClaimType, Direction, Fault, FaultAction, FaultTarget, HostResource, HostedRole,
@@ -44,16 +45,34 @@ pub struct Account {
 #[derive(Debug, Default)]
 pub struct Accounts {
     accounts: Vec<Account>,
+    /// By wallet, for the low ones: 1 plus the index of its first account, or 0. That spares most
+    /// traces a hash table.
+    first_indexes: Vec<AccountIndex>,
     indexes: HashMap<Account, AccountIndex>,
 }
 
 impl Accounts {
+    /// Wallets from `low_wallet_count` on are looked up by hash.
+    pub fn new(low_wallet_count: usize) -> Self {
+        Self { first_indexes: vec![0; low_wallet_count], ..Self::default() }
+    }
+
     pub fn intern(&mut self, chain: ChainId, wallet: u64) -> AccountIndex {
         let account = Account { chain, wallet };
-        *self.indexes.entry(account).or_insert_with(|| {
+        let next_index =
+            AccountIndex::try_from(self.accounts.len() + 1).expect("they fit in memory") - 1;
+        let index = match self.first_indexes.get_mut(wallet as usize) {
+            Some(first @ 0) => {
+                *first = next_index + 1;
+                next_index
+            }
+            Some(first) if self.accounts[*first as usize - 1] == account => *first - 1,
+            _ => *self.indexes.entry(account).or_insert(next_index),
+        };
+        if index == next_index {
             self.accounts.push(account);
-            (self.accounts.len() - 1).try_into().expect("2^32 accounts do not fit in memory")
-        })
+        }
+        index
     }
 
     pub fn into_vec(self) -> Vec<Account> {
@@ -118,6 +137,20 @@ pub struct Trace {
 impl Trace {
     pub fn get_token_id(&self, token: TokenIndex) -> TokenId {
         build_token_id(token, self.chain_count)
+    }
+
+    /// Covers the accounts, allocations and rows.
+    pub fn compute_checksum(&self) -> u32 {
+        fn hash_items(items: &[impl BorshSerialize + Sync]) -> Vec<u32> {
+            let chunks = items.par_chunks(1 << 12).map(borsh::to_vec);
+            chunks.map(|bytes| crc32fast::hash(&bytes.expect("a trace can be encoded"))).collect()
+        }
+        let lists = [
+            hash_items(&self.accounts),
+            hash_items(&self.allocations),
+            hash_items(&self.transfers),
+        ];
+        crc32fast::hash(&borsh::to_vec(&lists).expect("numbers can be encoded"))
     }
 
     /// Returns every token that the trace names, in ascending order.

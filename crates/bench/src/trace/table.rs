@@ -88,7 +88,10 @@ pub(super) fn read_table<const N: usize>(
 
 /// The CSV reader leaves the quotes of a field that starts with a space.
 fn trim_field(text: &str) -> &str {
-    text.trim().trim_matches('"')
+    match (text.as_bytes().first(), text.as_bytes().last()) {
+        (Some(b'0'..=b'9'), Some(b'0'..=b'9')) => text,
+        _ => text.trim().trim_matches('"'),
+    }
 }
 
 fn find_columns<const N: usize>(

@@ -12,12 +12,16 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::data_directory::{find_data_directory, measure_allocated_bytes};
 use super::{ProcessCounters, read_pss_bytes};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// With more processes, the counters are sampled less often, and a period reads the PSS and directories
+/// of only this many, in turns. So the measurement takes the same share of a core at any size.
+const MAX_SAMPLED_PROCESSES: usize = 1_000;
 /// Reading PSS walks a process's page tables, so it and the data directories are read only this often.
 pub const SAMPLE_PERIOD_SECONDS: u64 = 15;
 pub const LOAD_GENERATOR_ROLE: &str = "load_generator";
@@ -82,7 +86,10 @@ struct Sampler {
     /// By process id and start time.
     previous_counters: BTreeMap<(u32, u64), ProcessCounters>,
     sample_count: u64,
-    data_directories: BTreeMap<NodeId, PathBuf>,
+    /// Each replica's directory, and its last measured size.
+    data_directories: BTreeMap<NodeId, (PathBuf, u64)>,
+    /// The last measurement of each process id.
+    pss_bytes: BTreeMap<u32, u64>,
     /// In ascending order.
     honest_chains: Vec<ChainId>,
 }
@@ -109,30 +116,41 @@ fn raise_peaks(peaks: &mut ByRole<u64>, sums: ByRole<u64>) {
 }
 
 impl Sampler {
-    /// Ends a period with [`Self::take_sample`].
-    fn record_period(&mut self, processes: &[(NodeId, u32)]) {
-        let pss_bytes = self.take_sample(processes, true);
-        for &(node, process_id) in processes.iter().filter(|(node, _)| node.get_group().is_some()) {
-            if !self.data_directories.contains_key(&node) {
-                self.data_directories
-                    .extend(find_data_directory(process_id).map(|path| (node, path)));
+    /// Measures the PSS and data directories of `processes`, and the PSS of this one.
+    fn measure_sizes(&mut self, processes: &[(NodeId, u32)]) {
+        for &(node, process_id) in processes.iter().chain([&(NodeId::Operator, std::process::id())])
+        {
+            self.pss_bytes.insert(process_id, read_pss_bytes(process_id).unwrap_or(0));
+            let known = self.data_directories.remove(&node).map(|(path, _)| path);
+            if let Some(path) =
+                known.or_else(|| node.get_group().and_then(|_| find_data_directory(process_id)))
+            {
+                let size_bytes = measure_allocated_bytes(&path);
+                self.data_directories.insert(node, (path, size_bytes));
             }
         }
+    }
+
+    /// Ends a period with [`Self::take_sample`].
+    fn record_period(&mut self, processes: &[(NodeId, u32)]) {
+        let mut turns = processes.chunks(MAX_SAMPLED_PROCESSES).cycle();
+        self.measure_sizes(turns.nth(self.usage.resource_samples.len()).unwrap_or_default());
+        let pss_bytes = self.take_sample(processes, true);
         let samples = &mut self.usage.resource_samples;
         let earlier_bytes: u64 = samples.iter().map(|sample| sample.disk_bytes_written).sum();
         samples.push(ResourceSample {
             local_disk_bytes: self
                 .data_directories
                 .values()
-                .map(|path| measure_allocated_bytes(path))
+                .map(|(_, size_bytes)| size_bytes)
                 .sum(),
             pss_bytes,
             disk_bytes_written: self.usage.disk_bytes_written - earlier_bytes,
         });
     }
 
-    /// Returns the nodes' PSS, or 0 unless `reads_pss`.
-    fn take_sample(&mut self, processes: &[(NodeId, u32)], reads_pss: bool) -> u64 {
+    /// Returns the nodes' last measured PSS, or 0 unless `sums_pss`.
+    fn take_sample(&mut self, processes: &[(NodeId, u32)], sums_pss: bool) -> u64 {
         let nodes = processes.iter().map(|(node, id)| (get_role(*node, &self.honest_chains), *id));
         let (mut rss_bytes, mut pss_bytes) = (ByRole::default(), ByRole::default());
         for (role, process_id) in nodes.chain([(LOAD_GENERATOR_ROLE, std::process::id())]) {
@@ -148,9 +166,9 @@ impl Sampler {
                     counters.written_bytes.saturating_sub(previous.written_bytes);
             }
             *rss_bytes.entry(role.into()).or_default() += counters.rss_bytes;
-            if reads_pss {
+            if sums_pss {
                 *pss_bytes.entry(role.into()).or_default() +=
-                    read_pss_bytes(process_id).unwrap_or(0);
+                    self.pss_bytes.get(&process_id).unwrap_or(&0);
             }
         }
         let nodes = pss_bytes.iter().filter(|(role, _)| *role != LOAD_GENERATOR_ROLE);
@@ -175,11 +193,18 @@ impl ResourceMonitor {
         honest_chains: Vec<ChainId>,
     ) -> Self {
         let mut sampler = Sampler { honest_chains, ..Sampler::default() };
-        sampler.take_sample(&list_processes(), false);
+        let processes = list_processes();
+        let turn_count = processes
+            .len()
+            .div_ceil(MAX_SAMPLED_PROCESSES)
+            .clamp(1, SAMPLE_PERIOD_SECONDS as usize);
+        sampler.measure_sizes(processes.get(MAX_SAMPLED_PROCESSES..).unwrap_or_default());
+        sampler.take_sample(&processes, false);
+        let interval = SAMPLE_INTERVAL * turn_count as u32;
         let started_at = Instant::now();
         let (running, receiver) = channel();
         let thread = std::thread::spawn(move || {
-            while receiver.recv_timeout(SAMPLE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            while receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
                 let period_count = started_at.elapsed().as_secs() / SAMPLE_PERIOD_SECONDS;
                 if period_count > sampler.usage.resource_samples.len() as u64 {
                     sampler.record_period(&list_processes());
@@ -187,7 +212,19 @@ impl ResourceMonitor {
                     sampler.take_sample(&list_processes(), false);
                 }
             }
-            sampler.take_sample(&list_processes(), true);
+            // The counters come first, because the nodes keep running meanwhile.
+            let processes = list_processes();
+            sampler.take_sample(&processes, false);
+            let mut pss_bytes = ByRole::<u64>::default();
+            let sizes =
+                Vec::from_par_iter(processes.par_iter().map(|(node, id)| {
+                    (get_role(*node, &sampler.honest_chains), read_pss_bytes(*id))
+                }));
+            let own_size = (LOAD_GENERATOR_ROLE, read_pss_bytes(std::process::id()));
+            for (role, size_bytes) in sizes.into_iter().chain([own_size]) {
+                *pss_bytes.entry(role.into()).or_default() += size_bytes.unwrap_or(0);
+            }
+            raise_peaks(&mut sampler.usage.peak_pss_bytes, pss_bytes);
             for seconds in sampler.usage.cpu_seconds.values_mut() {
                 *seconds = (*seconds * 100.0).round() / 100.0;
             }

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 /// Each of them flushes.
-const MAX_CONCURRENT_REPLICAS: usize = 16;
+const MAX_CONCURRENT_REPLICAS: usize = 64;
 /// A replica that is starting, or whose machine is overloaded, is asked again for this long.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);

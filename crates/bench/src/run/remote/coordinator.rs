@@ -18,7 +18,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use super::clock::answer_clock_requests;
 use super::connection::{Connection, Greeting, JOIN_TIMEOUT};
 use super::external_faults::ExternalFaults;
-use super::load_machine::{RunPlan, compute_trace_checksum};
+use super::load_machine::RunPlan;
 use super::monitor::MonitorTask;
 use crate::history::{Event, Recorder, get_history_file_name};
 use crate::trace::Trace;
@@ -130,7 +130,7 @@ impl Coordinator {
         trace: &Trace,
         plan: RunPlan,
     ) -> anyhow::Result<SocketAddr> {
-        let trace_checksum = block_in_place(|| compute_trace_checksum(trace));
+        let trace_checksum = block_in_place(|| trace.compute_checksum());
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         let local_address = listener.local_addr()?;

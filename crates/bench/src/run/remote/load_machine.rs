@@ -42,15 +42,6 @@ pub(in crate::run) struct RunPlan {
     pub honest_chains: Vec<ChainId>,
 }
 
-pub(super) fn compute_trace_checksum(trace: &Trace) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    let accounts = trace.accounts.chunks(1 << 12).map(borsh::to_vec);
-    for bytes in accounts.chain(trace.transfers.chunks(1 << 12).map(borsh::to_vec)) {
-        hasher.update(&bytes.expect("a trace can be encoded"));
-    }
-    hasher.finalize()
-}
-
 pub fn join_run(options: JoinOptions) -> anyhow::Result<()> {
     let progress = Progress(Instant::now());
     buttonwood_deployment::raise_open_file_limit();
@@ -81,7 +72,7 @@ async fn replay_shard(
     history_path: &std::path::Path,
     progress: Progress,
 ) -> anyhow::Result<()> {
-    let greeting = Greeting::LoadMachine { trace_checksum: compute_trace_checksum(&trace) };
+    let greeting = Greeting::LoadMachine { trace_checksum: trace.compute_checksum() };
     let mut coordinator =
         Connection::connect(&options.coordinator, &greeting, JOIN_TIMEOUT).await?;
     let (index, plan): (u32, RunPlan) = coordinator.receive_answer().await?;
@@ -102,10 +93,10 @@ async fn replay_shard(
     let (network, shared_recorder) = (genesis.compute_network_id(), recorder.clone());
     let table = spawn_blocking(move || {
         let shard = Shard::split_trace(&trace, index, shard_count);
-        let wallets = Wallets::derive_for_clients(&trace, &shard, &clients);
-        (TransferTable::new(trace, shard, wallets, &genesis, shared_recorder), clients)
+        let wallets = Wallets::derive(&trace);
+        TransferTable::new(trace, shard, wallets, &genesis, shared_recorder)
     });
-    let (table, clients) = table.await?;
+    let table = table.await?;
     // The cluster is ready after this barrier, every credit stream after the next, and the third
     // gives the start time.
     wait_for_shards(&mut coordinator).await?;
@@ -114,7 +105,7 @@ async fn replay_shard(
             .await?;
     let load = Load::prepare(client, clients).await?;
     wait_for_shards(&mut coordinator).await?;
-    let monitor = HostMonitor::start(Vec::new, Vec::new());
+    let monitor = HostMonitor::start(Box::new(Vec::new), Vec::new());
     load.start_clock(wait_for_shards(&mut coordinator).await?);
 
     progress.print_step("replaying the trace");

@@ -68,7 +68,7 @@ pub async fn monitor_host(options: MonitorOptions) -> anyhow::Result<()> {
     eprintln!("connected to coordinator {}", options.coordinator);
     let MonitorTask { network, honest_chains } = coordinator.receive_message().await?;
     let mut finder = NodeFinder { network, nodes: BTreeMap::new() };
-    let monitor = HostMonitor::start(move || finder.list_processes(), honest_chains);
+    let monitor = HostMonitor::start(Box::new(move || finder.list_processes()), honest_chains);
     coordinator.receive_message::<()>().await?;
     let mut usage = monitor.stop();
     usage.resources.remove_role(LOAD_GENERATOR_ROLE);

@@ -8,7 +8,7 @@ use buttonwood_deployment::{Deployment, NodeAddresses, Topology};
 use super::deployment::list_local_nodes;
 use crate::faults::{ClusterType, check_faults};
 use crate::history::Cadence;
-use crate::load::{Shard, Wallets};
+use crate::load::Wallets;
 use crate::run::network;
 use crate::trace::Trace;
 
@@ -74,8 +74,7 @@ pub fn prepare_deployment(options: &PrepareOptions) -> anyhow::Result<Deployment
 
     let spec = &mut topology.spec;
     let least_weights = Vec::from_iter(spec.chains.iter().map(|chain| chain.weight));
-    spec.chains =
-        network::build_chains(&trace, &Wallets::derive(&trace, &Shard::from_trace(&trace)));
+    spec.chains = network::build_chains(&trace, &Wallets::derive(&trace));
     for (chain, (weight, least_weight)) in
         spec.chains.iter_mut().zip(compute_weights(&trace).zip(least_weights))
     {
