@@ -41,7 +41,10 @@ pub(crate) fn build_registry(
 impl ChainOrigin {
     /// Returns the registry, and the chain's first header.
     pub(crate) fn verify(&self) -> Result<(Registry, EpochHeader), AuditError> {
-        let registry = build_registry(&self.genesis, &self.registry_entries)?;
+        self.verify_chain(build_registry(&self.genesis, &self.registry_entries)?)
+    }
+
+    fn verify_chain(&self, registry: Registry) -> Result<(Registry, EpochHeader), AuditError> {
         let chain = self.chain_genesis.chain;
         let first_header =
             registry.get_first_header(chain).ok_or(AuditError::UnknownChain(chain))?;
@@ -91,7 +94,16 @@ struct StoreLookup {
 
 impl Auditor {
     pub fn new(origin: &ChainOrigin) -> Result<Self, AuditError> {
-        let (registry, header) = origin.verify()?;
+        Self::from_registry(origin, build_registry(&origin.genesis, &origin.registry_entries)?)
+    }
+
+    /// `registry` is the one that the genesis and entries of `origin` give. Building it checks every
+    /// chain's key.
+    pub(crate) fn from_registry(
+        origin: &ChainOrigin,
+        registry: Registry,
+    ) -> Result<Self, AuditError> {
+        let (registry, header) = origin.verify_chain(registry)?;
         let wallets = Wallets::new(header.chain, Holdings::default());
         let mut ledger = Ledger::from_genesis(&origin.chain_genesis, wallets);
         ledger.state.compute_balance_root();

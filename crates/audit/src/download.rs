@@ -51,6 +51,16 @@ impl<'a> Download<'a> {
         base_height: Height,
         last_height: Option<Height>,
     ) -> Result<(Self, ExportHeader), ApiError> {
+        Self::start_range(client, chain, base_height, last_height, true).await
+    }
+
+    async fn start_range(
+        client: &'a Client,
+        chain: ChainId,
+        base_height: Height,
+        last_height: Option<Height>,
+        fetches_registry: bool,
+    ) -> Result<(Self, ExportHeader), ApiError> {
         let last_height = match last_height {
             Some(height) => height,
             None => fetch_certified_height(client, chain).await?,
@@ -66,7 +76,9 @@ impl<'a> Download<'a> {
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         let chain_genesis = client.get_chain_genesis(chain).await?;
-        client.get_network_info().await?;
+        if fetches_registry {
+            client.get_network_info().await?;
+        }
         // A server's registry may be stale. The client's has verified the last certificate.
         let registry = Arc::unwrap_or_clone(client.get_registry());
         let origin = ChainOrigin {
@@ -123,12 +135,30 @@ fn remove_later_proofs(epoch: &mut CertifiedEpoch, registry: &Registry) {
 pub async fn audit_chain(
     client: &Client,
     chain: ChainId,
+    observe_epoch: impl FnMut(&CertifiedEpoch, EpochStatistics),
+) -> Result<Auditor, DownloadError> {
+    audit_download(Download::start(client, chain, Height(0), None).await?, observe_epoch).await
+}
+
+/// [`audit_chain`] for one of many chains, after one [`Client::get_network_info`] for all of them. That
+/// response grows with the number of chains.
+pub async fn audit_with_known_registry(
+    client: &Client,
+    chain: ChainId,
+    observe_epoch: impl FnMut(&CertifiedEpoch, EpochStatistics),
+) -> Result<Auditor, DownloadError> {
+    let download = Download::start_range(client, chain, Height(0), None, false).await?;
+    audit_download(download, observe_epoch).await
+}
+
+async fn audit_download(
+    (mut download, header): (Download<'_>, ExportHeader),
     mut observe_epoch: impl FnMut(&CertifiedEpoch, EpochStatistics),
 ) -> Result<Auditor, DownloadError> {
     const NO_PANIC: &str = "the auditor does not panic";
-    let (mut download, header) = Download::start(client, chain, Height(0), None).await?;
-    let mut auditor =
-        spawn_blocking(move || Auditor::new(&header.origin)).await.expect(NO_PANIC)?;
+    let registry = download.registry.clone();
+    let auditor = spawn_blocking(move || Auditor::from_registry(&header.origin, registry));
+    let mut auditor = auditor.await.expect(NO_PANIC)?;
     let checker = Arc::new(EpochChecker::new(auditor.checker.registry.clone()));
     // Three consecutive pages are replayed, checked and fetched at the same time.
     let (mut checked, mut checks) = (Vec::new(), Vec::new());

@@ -20,7 +20,9 @@ mod tables;
 mod wallets;
 
 pub use auditor::{Auditor, ChainOrigin, EpochStatistics, audit_export};
-pub use download::{DownloadError, audit_chain, export_chain, fetch_certified_height};
+pub use download::{
+    DownloadError, audit_chain, audit_with_known_registry, export_chain, fetch_certified_height,
+};
 pub use error::{AuditError, EpochFault};
 pub use export::{
     EXPORT_MAGIC, ExportError, ExportHeader, ExportReader, ExportWriter, FrameFault, encode_export,

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_audit::audit_chain;
+use buttonwood_audit::audit_with_known_registry;
 use buttonwood_client::Client;
 use buttonwood_client::messages::chain::{MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
 use buttonwood_protocol::{ChainId, Height};
@@ -73,6 +73,8 @@ pub async fn read_final_state(
     transfers.retain(has_honest_source);
     run_while_progressing(transfers.into_iter().map(|index| client.get_status(index))).await;
 
+    // If it fails, the first certificate that needs a later registry fetches that.
+    _ = timeout(READ_TIMEOUT, client.get_unrecorded_client(ChainId(0)).get_network_info()).await;
     let audit_timeout = AUDIT_TIMEOUT + AUDIT_TIMEOUT_PER_TRANSFER * trace.transfers.len() as u32;
     stream::iter(&chains)
         .for_each_concurrent(MAX_CONCURRENT_CHAINS, |&chain| async move {
@@ -91,7 +93,7 @@ async fn run_audit(client: Client, chain: ChainId, audit_timeout: Duration) -> R
         errors.send_replace(Some(attempt.error.to_string()));
     });
     let (heights, mut audited_height) = watch::channel(Height(0));
-    let audit = audit_chain(&client, chain, |_, statistics| {
+    let audit = audit_with_known_registry(&client, chain, |_, statistics| {
         heights.send_replace(statistics.height);
     });
     let stall =
