@@ -14,7 +14,7 @@ static CORES: Mutex<()> = Mutex::new(());
 
 fn generate_trace(duration_s: u32, faults: &[&str]) -> Workspace {
     let workspace = Workspace::new();
-    let counts = "--chain-count 3 --wallet-count 300 --token-count 5";
+    let counts = "--chain-count 3 --wallet-count 300 --token-count 5 --derive-rows";
     let generate =
         format!("generate --scenario peak {counts} --rate 100 --duration-s {duration_s}");
     workspace.run_command(&format!("{generate} --output-directory trace"), 0);
@@ -64,6 +64,32 @@ fn polling_json_clients_outlast_a_killed_zone() {
     assert!(report["election_count"].as_u64().unwrap() > 0);
     assert!(report["error_counts"]["UNAVAILABLE"].as_u64().unwrap() > 0);
     assert!(report["cpu_seconds"]["supervisor"].is_number());
+}
+
+#[test]
+fn the_report_shows_where_the_time_goes_on_each_host() {
+    let report = run_trace(&generate_trace(3, &[]), "--hosts 3");
+    let list_names = |items: &Value| {
+        Vec::from_iter(items.as_array().unwrap().iter().map(|item| item["name"].to_string()))
+    };
+    let table = &report["time_table"];
+    assert_eq!(
+        (list_names(&table["client_stages"]).len(), list_names(&table["node_stages"]).len()),
+        (3, 5)
+    );
+    for name in
+        ["epoch_count", "bundle_count", "call_count", "api_request_count", "connection_count"]
+    {
+        assert!(table["counts"][name].as_u64().unwrap() > 0, "{name}");
+    }
+    let slowest_hosts = list_names(&table["slowest_percent"]["hosts"]);
+    assert!(list_names(&report["hosts"]).contains(&slowest_hosts[0]), "{slowest_hosts:?}");
+    // The machine comes first.
+    for host in &report["hosts"].as_array().unwrap()[1..4] {
+        let shares = host["cpu_percent"].as_object().unwrap().values();
+        assert!((shares.map(|share| share.as_f64().unwrap()).sum::<f64>() - 100.0).abs() < 1.0);
+        assert!(host["sent_packets_per_second"].as_u64().unwrap() > 0, "{host}");
+    }
 }
 
 #[test]

@@ -139,3 +139,26 @@ fn errors_name_the_file_line_and_value() {
         assert!(message.contains(name) && message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn derived_rows_equal_the_generated_ones_and_other_rows_are_refused() {
+    let (scenario, directory) = ("growth-zone-loss".into(), tempfile::tempdir().unwrap());
+    let options = crate::scenario::GenerateOptions { scenario, scale: 1e-5, ..Default::default() };
+    let trace = crate::scenario::generate_trace(&options).unwrap();
+    trace.write_derivation(directory.path(), options).unwrap();
+    assert!(!directory.path().join("transfers.csv").exists());
+    assert!(Trace::read(directory.path()).unwrap() == trace);
+
+    let path = directory.path().join("trace.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("seed\":0", "seed\":1")).unwrap();
+    let message = Trace::read(directory.path()).err().unwrap().to_string();
+    assert!(message.contains("derives other rows"), "{message}");
+}
+
+#[test]
+fn each_chain_and_wallet_has_one_account_index() {
+    let mut accounts = Accounts::new(2);
+    let keys = [(0, 1), (1, 1), (0, 2), (0, 0), (1, 1), (0, 1), (0, 2), (0, 0)];
+    let indexes = keys.map(|(chain, wallet)| accounts.intern(ChainId(chain), wallet));
+    assert_eq!((indexes, accounts.into_vec().len()), ([0, 1, 2, 3, 1, 0, 2, 3], 4));
+}
