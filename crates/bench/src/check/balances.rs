@@ -18,8 +18,9 @@ use crate::trace::{Account, AccountIndex};
 
 type Sum = Wrapping<u128>;
 
-/// The accounts are checked in this many parts, so that the changes of only one are in memory.
-const PART_COUNT: AccountIndex = 16;
+/// The accounts are checked in parts of about this many changes, of which only one is in memory. Each
+/// part takes a pass over all transfers.
+const CHANGES_PER_PART: usize = 1 << 25;
 
 /// One half of a transfer: its debit on the source, or its credit on the destination.
 struct Movement {
@@ -129,7 +130,7 @@ struct Change {
 }
 
 /// Returns them in order of account and height.
-fn list_changes(facts: &Facts, part: AccountIndex) -> Vec<Change> {
+fn list_changes(facts: &Facts, part: AccountIndex, part_count: AccountIndex) -> Vec<Change> {
     let allocations = facts.setup.allocations.par_iter().map(|allocation| Change {
         account: allocation.account,
         height: Height(0),
@@ -141,17 +142,19 @@ fn list_changes(facts: &Facts, part: AccountIndex) -> Vec<Change> {
         Some(Change { account: account?, height, token, amount: change })
     });
     let mut changes = Vec::from_par_iter(
-        allocations.chain(movements).filter(|change| change.account % PART_COUNT == part),
+        allocations.chain(movements).filter(|change| change.account % part_count == part),
     );
     changes.par_sort_unstable_by_key(|change| (change.account, change.height));
     changes
 }
 
 fn check_reads(facts: &Facts, index: &ReadIndex, violations: &mut Violations) {
-    let mismatches = (0..PART_COUNT).flat_map(|part| {
-        let changes = list_changes(facts, part);
+    let change_count = facts.setup.allocations.len() + facts.transfers.len() + facts.credits.len();
+    let part_count = (change_count / CHANGES_PER_PART + 1) as AccountIndex;
+    let mismatches = (0..part_count).flat_map(|part| {
+        let changes = list_changes(facts, part, part_count);
         let accounts = (part..facts.setup.accounts.len() as AccountIndex).into_par_iter();
-        Vec::from_par_iter(accounts.step_by(PART_COUNT as usize).flat_map_iter(|account| {
+        Vec::from_par_iter(accounts.step_by(part_count as usize).flat_map_iter(|account| {
             let first = changes.partition_point(|change| change.account < account);
             let count =
                 changes[first..].iter().take_while(|change| change.account == account).count();

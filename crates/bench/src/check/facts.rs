@@ -38,7 +38,7 @@ pub struct Facts {
     pub history_reads: Vec<Read<HistoryPage>>,
     /// Of `--reads-per-transfer`. `None` is a read that failed.
     pub read_latencies_us: BTreeMap<ReadType, Vec<Option<u32>>>,
-    /// Whether a row settles with its `obtained_us`, and not when any client sees its credit.
+    /// Whether only the client that sent a row can settle it.
     pub clients_obtain_credits: bool,
     pub call_count: u64,
     /// The calls that an honest chain's replica answered without a gateway and without an error.
@@ -71,7 +71,7 @@ pub struct TransferProgress {
     pub execution: Option<Execution>,
     /// An index into [`Facts::credits`].
     pub credit_index: Option<u32>,
-    /// When the small client that sent it had verified its credit.
+    /// When a client had verified its credit: with `clients_obtain_credits`, the one that sent it.
     pub obtained_us: Option<NonZeroU64>,
     pub is_rejected: bool,
     pub is_claim_sent: bool,
@@ -188,11 +188,7 @@ impl Facts {
 
     /// What the client learns after the load has ended does not finish a row.
     pub fn get_outcome(&self, row: &Transfer, progress: &TransferProgress) -> Outcome {
-        let settled_us =
-            self.get_credit(progress).and_then(|credit| match self.clients_obtain_credits {
-                true => progress.obtained_us.map(NonZeroU64::get),
-                false => Some(credit.seen_us),
-            });
+        let settled_us = progress.credit_index.and(progress.obtained_us).map(NonZeroU64::get);
         let settled_us = settled_us.filter(|time_us| *time_us <= self.load_ended_us);
         let execution = progress.execution.filter(|exit| exit.seen_us <= self.load_ended_us);
         match (settled_us, row.get_due_time_ms()) {

@@ -400,6 +400,9 @@ impl Ingest {
         for (index, credit) in (0..).zip(&facts.credits) {
             let ObservedExit::Matched { transfer, position, .. } = credit.exit else { continue };
             let progress = &mut facts.progress[transfer as usize];
+            if !facts.clients_obtain_credits && progress.credit_index.is_none() {
+                progress.obtained_us = credit.seen_us.max(1).try_into().ok();
+            }
             let is_repeated = *progress.credit_index.get_or_insert(index) != index;
             if is_repeated && !facts.chains[credit.source.0 as usize].is_dishonest {
                 add_violation!(

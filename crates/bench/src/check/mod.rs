@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Context;
+use rayon::prelude::*;
 
 use crate::history::{get_history_file_name, read_history};
 pub use facts::{Facts, Outcome};
@@ -65,6 +66,15 @@ impl Violations {
         }
     }
 
+    fn merge(&mut self, other: Self) {
+        for (check, (other_count, other_descriptions)) in other.by_check {
+            let (count, descriptions) = self.by_check.entry(check).or_default();
+            *count += other_count;
+            descriptions.extend(other_descriptions);
+            descriptions.truncate(MAX_DESCRIPTIONS);
+        }
+    }
+
     pub fn get_count(&self) -> u64 {
         self.by_check.values().map(|(count, _)| count).sum()
     }
@@ -101,12 +111,22 @@ pub struct Verdict {
 
 impl Verdict {
     fn new(facts: Facts, mut violations: Violations) -> Self {
-        claims::check_claims(&facts, &mut violations);
-        withdrawals::check_withdrawals(&facts, &mut violations);
-        epochs::check_epochs(&facts, &mut violations);
-        balances::check_balances(&facts, &mut violations);
-        histories::check_histories(&facts, &mut violations);
-        coverage::check_direct_replies(&facts, &mut violations);
+        let checks: [fn(&Facts, &mut Violations); _] = [
+            claims::check_claims,
+            withdrawals::check_withdrawals,
+            epochs::check_epochs,
+            balances::check_balances,
+            histories::check_histories,
+            coverage::check_direct_replies,
+        ];
+        let run_check = |check: fn(&Facts, &mut Violations)| {
+            let mut found = Violations::default();
+            check(&facts, &mut found);
+            found
+        };
+        for found in Vec::from_par_iter(checks.into_par_iter().map(run_check)) {
+            violations.merge(found);
+        }
         let mut inconclusive = Violations::default();
         let delays =
             if facts.has_generator_fallen_behind() { &mut inconclusive } else { &mut violations };

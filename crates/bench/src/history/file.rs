@@ -19,6 +19,8 @@ const BLOCK_BYTES: usize = 1 << 20;
 const CALL_BUFFER_BYTES: usize = 64 << 10;
 /// Recording blocks only when the disk is this many blocks behind.
 const MAX_QUEUED_BLOCKS: usize = 1_024;
+const EVENTS_PER_BATCH: usize = 256;
+const MAX_QUEUED_BATCHES: usize = 4;
 
 /// Each load machine has its own file.
 pub fn get_history_file_name(shard_index: u32) -> String {
@@ -155,24 +157,43 @@ impl Drop for CallBuffer<'_> {
     }
 }
 
-/// Calls `visit` with each event in the order of recording.
+/// Passes the events to `batches`, until its receiver is dropped.
+fn decode_events(path: &Path, batches: SyncSender<Vec<Event>>) -> anyhow::Result<()> {
+    let mut file = BufReader::new(File::open(path)?);
+    let mut tag = [0; FORMAT_TAG.len()];
+    let is_history = file.read_exact(&mut tag).is_ok() && tag == *FORMAT_TAG;
+    ensure!(is_history, "it does not start with {}", FORMAT_TAG.escape_ascii());
+    let mut reader = BufReader::with_capacity(BLOCK_BYTES, FrameDecoder::new(file));
+    let mut batch = Vec::with_capacity(EVENTS_PER_BATCH);
+    for index in 0u64.. {
+        let event = Option::<Event>::deserialize_reader(&mut reader)
+            .with_context(|| format!("event {index} is truncated or corrupt"))?;
+        let Some(event) = event else { break };
+        batch.push(event);
+        if batch.len() == EVENTS_PER_BATCH
+            && batches
+                .send(std::mem::replace(&mut batch, Vec::with_capacity(EVENTS_PER_BATCH)))
+                .is_err()
+        {
+            break;
+        }
+    }
+    _ = batches.send(batch);
+    Ok(())
+}
+
+/// Calls `visit` with each event in the order of recording. Another thread decodes them.
 pub fn read_history(
     path: &Path,
     mut visit: impl FnMut(Event) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let mut read_events = || {
-        let mut file = BufReader::new(File::open(path)?);
-        let mut tag = [0; FORMAT_TAG.len()];
-        let is_history = file.read_exact(&mut tag).is_ok() && tag == *FORMAT_TAG;
-        ensure!(is_history, "it does not start with {}", FORMAT_TAG.escape_ascii());
-        let mut reader = BufReader::with_capacity(BLOCK_BYTES, FrameDecoder::new(file));
-        for index in 0u64.. {
-            let event = Option::<Event>::deserialize_reader(&mut reader)
-                .with_context(|| format!("event {index} is truncated or corrupt"))?;
-            let Some(event) = event else { break };
+    let result = std::thread::scope(|scope| {
+        let (sender, batches) = sync_channel(MAX_QUEUED_BATCHES);
+        let decoder = scope.spawn(|| decode_events(path, sender));
+        for (index, event) in batches.into_iter().flatten().enumerate() {
             visit(event).with_context(|| format!("event {index} is invalid"))?;
         }
-        Ok(())
-    };
-    read_events().with_context(|| format!("cannot read history {}", path.display()))
+        decoder.join().expect("the decoder does not panic")
+    });
+    result.with_context(|| format!("cannot read history {}", path.display()))
 }

@@ -63,7 +63,10 @@ impl MeasuredHost {
             match read_cpu_ticks(process_id).and_then(|_| ProcessCounters::read(process_id)) {
                 Some(counters) => {
                     let cores = counters.compute_cpu_seconds(&earlier) / seconds;
-                    cores_by_node.insert(node.to_string(), round(cores));
+                    // The load generator acts as the operator, and is no node.
+                    cores_by_node.extend(
+                        (node != NodeId::Operator).then(|| (node.to_string(), round(cores))),
+                    );
                     written_bytes += counters.written_bytes.saturating_sub(earlier.written_bytes);
                 }
                 None => exited_nodes.push(node.to_string()),
