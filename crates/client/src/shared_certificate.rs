@@ -33,7 +33,8 @@ pub(crate) struct UnverifiedCredit {
 
 pub(crate) enum Inclusion {
     Encoded(Bytes),
-    Decoded(OperationInclusion),
+    /// Its multiproof has shown it to be in the certificate's header.
+    Proven(OperationInclusion),
 }
 
 impl SharedCertificate {
@@ -50,18 +51,18 @@ impl SharedCertificate {
         Ok(())
     }
 
-    /// Returns the inclusion of each exit in a group's `shared_exits`, or none if that is malformed.
+    /// Returns the inclusion of each exit in a group's `shared_exits`, or none if that is invalid.
     pub fn split_multiproof(&self, shared_exits: &[u8]) -> Vec<Inclusion> {
         let decoded = decode_field::<(Vec<Exit>, Vec<Hash>)>("shared_exits", shared_exits).ok();
         let decoded = decoded.filter(|(exits, _)| exits.len() <= MAX_BATCH_OPERATIONS);
-        let receipts = decoded.as_ref().and_then(|(exits, proof)| {
-            OperationReceipt::split_multiproof(&self.certificate, exits.clone(), proof)
-        });
-        receipts
-            .into_iter()
-            .flatten()
-            .map(|receipt| Inclusion::Decoded(receipt.inclusion))
-            .collect()
+        let Some((exits, proof)) = decoded else { return Vec::new() };
+        let receipts = OperationReceipt::split_multiproof(&self.certificate, exits, &proof);
+        let mut receipts = receipts.into_iter().flatten().peekable();
+        // The paths are those of one tree, which was computed from all the exits. So they have one root.
+        if !receipts.peek().is_some_and(OperationReceipt::is_in_header) {
+            return Vec::new();
+        }
+        receipts.map(|receipt| Inclusion::Proven(receipt.inclusion)).collect()
     }
 }
 
@@ -73,13 +74,16 @@ impl UnverifiedReceipt {
         verifier: &Verifier,
         server: &Server,
     ) -> Result<OperationReceipt, Failure> {
-        let inclusion = match self.inclusion {
-            Inclusion::Encoded(bytes) => accept_field(decode_field("inclusions", &bytes))?,
-            Inclusion::Decoded(inclusion) => inclusion,
+        let (inclusion, is_proven) = match self.inclusion {
+            Inclusion::Encoded(bytes) => (accept_field(decode_field("inclusions", &bytes))?, false),
+            Inclusion::Proven(inclusion) => (inclusion, true),
         };
         let receipt =
             OperationReceipt { certificate: self.certificate.certificate.clone(), inclusion };
-        check_match(receipt.is_for(operation) && receipt.is_in_header(), "the receipt")?;
+        check_match(
+            receipt.is_for(operation) && (is_proven || receipt.is_in_header()),
+            "the receipt",
+        )?;
         self.certificate.verify(verifier, server).await.map(|()| receipt)
     }
 }
@@ -99,5 +103,43 @@ impl UnverifiedCredit {
         check_match(is_match, "the claim receipt")?;
         verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await?;
         Ok(receipt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
+    use buttonwood_protocol::{Amount, Position, encode};
+
+    use super::*;
+
+    #[test]
+    fn a_multiproof_with_any_altered_exit_or_hash_proves_no_exit() {
+        let mut network = TestNetwork::new(2, Amount(1_000), Position(7));
+        let input = network.build_input(0, Vec::new(), vec![build_withdrawal(1, 1); 21]);
+        let (epoch, _) = network.execute_epoch(0, input).unwrap();
+        let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
+        let certificate = encode(&Certificate { header: epoch.header, inclusion });
+        let certificate = SharedCertificate::decode(&certificate).unwrap();
+        let indexes = [0, 1, 6, 13, 20];
+        let exits = Vec::from(indexes.map(|index| epoch.exits[index as usize]));
+        let proof = epoch.exit_log.prove(&indexes).unwrap();
+        let count_proven = |alter: &dyn Fn(&mut Vec<Exit>, &mut Vec<Hash>)| {
+            let (mut exits, mut proof) = (exits.clone(), proof.clone());
+            alter(&mut exits, &mut proof);
+            certificate.split_multiproof(&encode(&(exits, proof))).len()
+        };
+        assert_eq!(count_proven(&|_, _| {}), indexes.len());
+        for index in 0..exits.len() {
+            assert_eq!(count_proven(&|exits, _| exits[index].payment.amount.0 += 1), 0);
+            let repeat_position = |exits: &mut Vec<Exit>, _: &mut _| {
+                exits.insert(index + 1, exits[index]);
+                exits[index + 1].payment.amount.0 += 1;
+            };
+            assert_eq!(count_proven(&repeat_position), 0);
+        }
+        for index in 0..proof.len() {
+            assert_eq!(count_proven(&|_, proof| proof[index][0] ^= 1), 0);
+        }
     }
 }
