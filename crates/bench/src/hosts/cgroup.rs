@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 
+use super::netlink::Step;
+
 const MOUNT_DIRECTORY: &str = "/sys/fs/cgroup";
 /// Where version 2 is mounted beside version 1.
 const UNIFIED_DIRECTORY: &str = "unified";
@@ -48,9 +50,10 @@ impl Cgroup {
         Path::new(MOUNT_DIRECTORY).join(&self.relative_path)
     }
 
-    /// Returns the expression of nftables that matches the sockets of a version 2 group.
-    pub(super) fn format_socket_match(&self) -> String {
-        format!("socket cgroupv2 level {} \"{}\"", self.level, self.relative_path.display())
+    /// Returns the step of a firewall rule that matches the sockets of a version 2 group.
+    pub(super) fn build_socket_match(&self) -> std::io::Result<Step> {
+        let id = fs::metadata(self.get_directory())?.ino();
+        Ok(Step::IsInCgroup { level: self.level as u32, id })
     }
 
     fn write_setting(&self, name: &str, value: impl ToString) -> anyhow::Result<()> {

@@ -3,28 +3,17 @@
 //! A server's socket has its host's address. A client's socket has 127.0.0.1 on every host, so its
 //! zone's control group identifies it. The rules exist only while a zone is cut off.
 
-use std::io::Write;
 use std::net::Ipv4Addr;
-use std::process::{Command, Stdio};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::cgroup::Cgroup;
+use super::netlink::{Hook, Step, create_table, delete_table, enable_loopback_interface};
 
 /// Shows that this process has a network namespace of its own.
 #[derive(Clone, Copy)]
 pub struct Firewall(());
-
-fn run_tool(program: &str, arguments: &[&str], input: &str) -> anyhow::Result<()> {
-    let mut command = Command::new(program);
-    let child = command.args(arguments).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn();
-    let mut child = child.with_context(|| format!("cannot run {program}"))?;
-    child.stdin.take().expect("it is piped").write_all(input.as_bytes())?;
-    let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
-}
 
 impl Firewall {
     /// Moves the calling thread, and the threads and processes that it starts from now on, to a new
@@ -33,7 +22,7 @@ impl Firewall {
         #[allow(unsafe_code, reason = "only `UnshareFlags::FILES` has a safety condition")]
         let result = unsafe { unshare_unsafe(UnshareFlags::NEWNET) };
         result.context("partition_zone needs root, to create a network namespace")?;
-        run_tool("ip", &["link", "set", "lo", "up"], "")?;
+        enable_loopback_interface().context("cannot enable the loopback interface")?;
         Ok(Self(()))
     }
 
@@ -45,30 +34,20 @@ impl Firewall {
         cgroup: &Cgroup,
         addresses: impl Iterator<Item = Ipv4Addr>,
     ) -> anyhow::Result<()> {
-        let addresses = Vec::from_iter(addresses.map(|address| address.to_string())).join(", ");
-        let (is_member, mark) = (cgroup.format_socket_match(), 1u32 << zone);
-        let rules = format!(
-            "table ip zone{zone} {{
-                chain mark_sender {{
-                    type filter hook output priority 0
-                    ip saddr {{ {addresses} }} meta mark set meta mark | {mark} accept
-                    {is_member} meta mark set meta mark | {mark}
-                }}
-                chain enter_zone {{
-                    meta mark & {mark} == 0 drop
-                }}
-                chain check_receiver {{
-                    type filter hook input priority 0
-                    ip daddr {{ {addresses} }} goto enter_zone
-                    {is_member} goto enter_zone
-                    meta mark & {mark} != 0 drop
-                }}
-            }}\n"
-        );
-        run_tool("nft", &["--file", "-"], &rules)
+        let (addresses, mark) = (Vec::from_iter(addresses), u32::from(zone) + 1);
+        let is_member = cgroup.build_socket_match()?;
+        let senders = addresses.iter().copied().map(Step::IsFrom).chain([is_member]);
+        let output = senders.map(|sender| vec![sender, Step::SetMark(mark)]).collect();
+        let receivers = addresses.iter().copied().map(Step::IsTo).chain([is_member]);
+        let input = receivers.flat_map(|receiver| {
+            [vec![receiver, Step::HasMark(mark), Step::Accept], vec![receiver, Step::Drop]]
+        });
+        let input = input.chain([vec![Step::HasMark(mark), Step::Drop]]).collect();
+        create_table(&format!("zone{zone}"), &[(Hook::Output, output), (Hook::Input, input)])
+            .context("partition_zone needs a kernel with nftables and its socket expression")
     }
 
     pub(super) fn reconnect_zone(self, zone: u8) -> anyhow::Result<()> {
-        run_tool("nft", &["delete", "table", "ip", &format!("zone{zone}")], "")
+        delete_table(&format!("zone{zone}")).context("cannot delete the rules of partition_zone")
     }
 }

@@ -6,6 +6,7 @@ mod cores;
 mod firewall;
 mod host;
 mod launch;
+mod netlink;
 
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
@@ -34,8 +35,30 @@ const SUBNET_COUNT: u32 = 1 << 15;
 /// Binding a UDP socket to this port of a subnet's first address reserves the subnet.
 const RESERVATION_PORT: u16 = 7_000;
 const FIRST_PORT: u16 = 2_000;
-/// The three ranges of a host's ports end below the ephemeral ones.
-const MAX_NODES_PER_HOST: u16 = 10_000;
+/// A host has at most one replica of each chain, and fewer other nodes than this.
+const MAX_HUB_NODES_PER_HOST: u32 = 256;
+
+/// Returns the first ports of three ranges of `port_count` that `address` can bind. Another program
+/// may listen on a port of every address.
+fn find_port_ranges(address: Ipv4Addr, port_count: u32) -> anyhow::Result<[u16; 3]> {
+    let probe_port = |port| {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((address, port).into())
+    };
+    let (mut first_ports, mut free_count) = (Vec::new(), 0);
+    for port in FIRST_PORT..=u16::MAX {
+        free_count = if probe_port(port).is_ok() { free_count + 1 } else { 0 };
+        if free_count == port_count {
+            first_ports.push(port - (port_count - 1) as u16);
+            free_count = 0;
+        }
+        if let Ok(first_ports) = first_ports[..].try_into() {
+            return Ok(first_ports);
+        }
+    }
+    anyhow::bail!("{address} has no three ranges of {port_count} free ports")
+}
 
 /// The hosts' addresses, zones and cores, before the network is generated.
 pub struct HostPlan {
@@ -46,7 +69,7 @@ pub struct HostPlan {
 
 impl HostPlan {
     /// Gateways with cores of their own are on three further hosts, one in each zone.
-    pub fn new(layout: &CoreLayout) -> anyhow::Result<Self> {
+    pub fn new(layout: &CoreLayout, chain_count: u32) -> anyhow::Result<Self> {
         let first_index = rand::random_range(0..SUBNET_COUNT);
         let mut subnets = (first_index..first_index + SUBNET_COUNT)
             .map(|index| FIRST_SUBNET.to_bits() + ((index % SUBNET_COUNT) << 8));
@@ -54,6 +77,10 @@ impl HostPlan {
         let (subnet, reservation) = subnets
             .find_map(|subnet| Some((subnet, reserve(subnet).ok()?)))
             .context("--hosts needs the addresses of 127.0.0.0/8")?;
+        let [first_port, first_public_port, first_monitoring_port] = find_port_ranges(
+            Ipv4Addr::from_bits(subnet + 1),
+            chain_count + MAX_HUB_NODES_PER_HOST,
+        )?;
         let gateway_hosts = layout.gateways.iter().flat_map(|cores| [cores; ZONE_COUNT as usize]);
         let cores = Vec::from_iter(layout.hosts.iter().chain(gateway_hosts).cloned());
         let specs = cores.iter().enumerate().map(|(index, cores)| {
@@ -62,9 +89,9 @@ impl HostPlan {
             let mut spec = HostSpec {
                 cores: cores.len() as u16,
                 listen_address: Some(address.into()),
-                first_port: FIRST_PORT,
-                first_public_port: FIRST_PORT + MAX_NODES_PER_HOST,
-                first_monitoring_port: FIRST_PORT + 2 * MAX_NODES_PER_HOST,
+                first_port,
+                first_public_port,
+                first_monitoring_port,
                 ..HostSpec::new(&format!("h{index}"), &address.to_string(), &zone)
             };
             if layout.gateways.is_some() {
@@ -146,6 +173,10 @@ impl LoopbackHosts {
             earlier_failures: Mutex::default(),
             _reservation: plan.reservation,
         };
+        // A kernel without the firewall's features fails now, and not in the middle of the load.
+        if hosts.firewall.is_some() {
+            [true, false].into_iter().try_for_each(|is_cut| hosts.set_zone_cut(0, is_cut))?;
+        }
         (0..ZONE_COUNT).try_for_each(|zone| hosts.start_zone(zone))?;
         Ok(hosts)
     }
@@ -231,5 +262,20 @@ impl LoopbackHosts {
 impl Drop for LoopbackHosts {
     fn drop(&mut self) {
         self.kill_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_port_ranges_avoid_a_listening_port() {
+        let address = Ipv4Addr::new(127, 127, 0, 1);
+        let [first_port, ..] = find_port_ranges(address, 10).unwrap();
+        let _listener = std::net::TcpListener::bind((address, first_port + 5)).unwrap();
+        let first_ports = find_port_ranges(address, 10).unwrap();
+        assert!(first_ports[0] > first_port + 5, "{first_ports:?}");
+        assert!(first_ports.is_sorted_by(|first, next| first + 10 <= *next), "{first_ports:?}");
     }
 }

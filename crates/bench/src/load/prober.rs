@@ -21,8 +21,10 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers a read that waits for a certificate, and bounds the rounds in flight.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The network's status is large, so only one round in this many starts with it.
-const ROUNDS_PER_NETWORK_STATUS: u32 = 5;
+/// The network's status is large, so at most one round in this many starts with it.
+const MIN_ROUNDS_PER_NETWORK_STATUS: u32 = 5;
+/// In a larger network it is rarer still, so that it brings this many chains a round.
+const STATUS_CHAINS_PER_ROUND: u32 = 60;
 /// Far below a client's allowance of refused submissions.
 const MAX_RESENT_ROWS: usize = 1_000;
 
@@ -130,13 +132,13 @@ async fn probe_once(load: Arc<Load>) {
         OptionFuture::from(rejected.map(|index| client.withdraw(draw_route(), index)));
     let credited = targets.credited.take_value();
     let credited = credited.filter(|(index, _)| !client.get_table().is_later_output(*index));
-    let chain = ChainId(rand::random_range(0..client.get_table().get_trace().chain_count));
+    let chain_count = client.get_table().get_trace().chain_count;
+    let chain = ChainId(rand::random_range(0..chain_count));
+    let rounds_per_status =
+        MIN_ROUNDS_PER_NETWORK_STATUS.max(chain_count / STATUS_CHAINS_PER_ROUND);
     let _ = tokio::join!(
         probe_exit(credited, false),
-        probe_exit(
-            targets.withdrawn.take_value(),
-            rand::random_ratio(1, ROUNDS_PER_NETWORK_STATUS)
-        ),
+        probe_exit(targets.withdrawn.take_value(), rand::random_ratio(1, rounds_per_status)),
         resend_rejected_row,
         probe_status_twice,
         client.get_latest_certificate(draw_route(), chain),

@@ -133,21 +133,26 @@ pub struct PartMonitor {
     start: MachineCounters,
 }
 
+fn read_sockets() -> SocketCounters {
+    let warn = |error: &_| eprintln!("warning: the hosts' traffic is reported as 0: {error:#}");
+    SocketCounters::read().inspect_err(warn).unwrap_or_default()
+}
+
 impl PartMonitor {
-    pub fn start(parts: Vec<MachinePart>) -> anyhow::Result<Self> {
-        let sockets = SocketCounters::read()?;
+    pub fn start(parts: Vec<MachinePart>) -> Self {
+        let sockets = read_sockets();
         let parts = parts.into_iter().map(|MachinePart { name, cores, mut list_processes }| {
             (MeasuredHost::new(name, cores, list_processes()), list_processes)
         });
-        Ok(Self { parts: parts.collect(), sockets, start: MachineCounters::read() })
+        Self { parts: parts.collect(), sockets, start: MachineCounters::read() }
     }
 
-    pub fn stop(self) -> anyhow::Result<Vec<HostUsage>> {
+    pub fn stop(self) -> Vec<HostUsage> {
         let end = MachineCounters::read();
         let parts = self.parts.into_iter();
         let parts =
             Vec::from_iter(parts.map(|(host, list)| (host.compute_usage(&self.start, &end), list)));
-        let traffic = SocketCounters::read()?.compute_traffic(&self.sockets);
+        let traffic = read_sockets().compute_traffic(&self.sockets);
         let seconds = (end.time - self.start.time).as_secs_f64();
         let add_traffic = |(usage, mut list_processes): (HostUsage, ProcessLister)| {
             let processes = list_processes();
@@ -163,6 +168,6 @@ impl PartMonitor {
                 ..usage
             }
         };
-        Ok(parts.into_iter().map(add_traffic).collect())
+        parts.into_iter().map(add_traffic).collect()
     }
 }

@@ -17,6 +17,7 @@ pub struct SocketTraffic {
 }
 
 /// The counters of every open TCP connection.
+#[derive(Default)]
 pub struct SocketCounters(HashMap<Connection, [u64; 3]>);
 
 /// Parses a line of `ss`, which omits a counter of 0.

@@ -12,7 +12,7 @@ mod transfers;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::CheckpointCache;
+use buttonwood_protocol::{CheckpointCache, REPLICA_COUNT};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
@@ -25,8 +25,9 @@ pub(super) use transfers::send_rows;
 const DEFAULT_CLIENT_COUNT: u32 = 1_000;
 /// Each has an address of 127.1.0.0/14.
 const MAX_CLIENT_COUNT: u32 = 250_000;
-/// Leaves half of the usual 20,000 open files for the connections to the nodes.
-const MAX_CLIENTS_PER_PROCESS: u32 = 10_000;
+/// Of the usual 20,000 open files, the clients and one for each local replica may take this many.
+const MAX_HELD_FILES: u32 = 16_000;
+const CLIENTS_PER_PROCESS: std::ops::RangeInclusive<u32> = 1_000..=10_000;
 const MAX_READS_PER_TRANSFER: f64 = 1e6;
 const MAX_CONCURRENT_CONNECTS: usize = 256;
 /// A client that has not connected by then does so with its first call.
@@ -98,9 +99,10 @@ impl ClientOptions {
     }
 
     /// Returns how many processes the clients' connections need.
-    pub fn count_processes(&self) -> u32 {
+    pub fn count_processes(&self, chain_count: u32) -> u32 {
         let count = self.count_small_clients().max(self.client_count.unwrap_or(1));
-        count.div_ceil(MAX_CLIENTS_PER_PROCESS)
+        let free_count = MAX_HELD_FILES.saturating_sub(chain_count * u32::from(REPLICA_COUNT));
+        count.div_ceil(free_count.clamp(*CLIENTS_PER_PROCESS.start(), *CLIENTS_PER_PROCESS.end()))
     }
 }
 
