@@ -187,7 +187,11 @@ impl Ingest {
             self.facts.direct_reply_count += 1;
         }
         match (&request, reply) {
-            (Request::Withdraw(transfer), Reply::Withdrawn(receipt)) => {
+            // A submission that waits gets a status, and a wait may get only the receipt.
+            (
+                Request::Withdraw(transfer) | Request::GetStatus(transfer),
+                Reply::Withdrawn(receipt),
+            ) => {
                 self.observe_execution(*transfer, receipt, received_us)?;
             }
             (Request::Claim { .. }, Reply::Claimed(results)) => {
@@ -204,7 +208,10 @@ impl Ingest {
             (Request::GetClaim { source, position }, Reply::Claim(None)) => {
                 self.facts.unclaimed_reads.push(attach_answer(&call, (*source, *position)));
             }
-            (Request::GetStatus(transfer), Reply::Status { stage, exit, credit }) => {
+            (
+                Request::Withdraw(transfer) | Request::GetStatus(transfer),
+                Reply::Status { stage, exit, credit },
+            ) => {
                 self.get_progress(*transfer)?;
                 self.facts.status_reads.push(attach_answer(&call, (*transfer, stage)));
                 exit.map_or(Ok(()), |exit| self.observe_execution(*transfer, exit, received_us))?;

@@ -69,3 +69,23 @@ fn a_small_clients_row_settles_only_when_that_client_has_its_credit() {
     let outcome = facts.get_outcome(&facts.transfers[0], &facts.progress[0]);
     assert_eq!(outcome, Outcome::Settled { latency_us: 3 * EPOCH_US });
 }
+
+#[test]
+fn a_waiting_submission_is_checked_as_a_receipt_a_credit_and_a_status() {
+    let add_answer = |history: &mut History, stage, position, credit_height: Option<u64>| {
+        let exit = Some(build_receipt(SOURCE, 1, SETTLED_ROW, position));
+        let credit = credit_height.map(|height| build_receipt(DESTINATION, height, SETTLED_ROW, 0));
+        let reply = Reply::Status { stage, exit, credit };
+        history.add_call(20, SOURCE, Request::Withdraw(SETTLED_ROW), Ok(reply));
+    };
+    assert_violations(&[], |history| add_answer(history, Stage::Settled, 0, Some(2)));
+    assert_violations(&[Check::SingleExecution], |history| {
+        add_answer(history, Stage::Settled, 1, Some(2))
+    });
+    assert_violations(&[Check::SingleCredit], |history| {
+        add_answer(history, Stage::Settled, 0, Some(3))
+    });
+    assert_violations(&[Check::StatusOrder], |history| {
+        add_answer(history, Stage::ExitCertified, 0, None)
+    });
+}

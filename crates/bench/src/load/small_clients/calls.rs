@@ -7,14 +7,16 @@ use std::time::Duration;
 use buttonwood_api::field::{decode_field, encode_field, parse_amount, parse_text, require_field};
 use buttonwood_api::{proto, read_connect_error};
 use buttonwood_client::listings::{EntryKind, HistoryEntry};
-use buttonwood_client::{ApiError, ErrorCode, OutputStatus, RetryPolicy, TransferStatus};
+use buttonwood_client::{
+    ApiError, ClaimWait, ErrorCode, OutputStatus, RetryPolicy, TransferStatus,
+};
 use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimReceipt, Exit, Height, OperationReceipt, Payment,
     Position, Registry,
 };
 use buttonwood_runtime::Backoff;
 use connectrpc::ConnectError;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::SmallClients;
 use super::connection::{SmallClient, Stub};
@@ -23,9 +25,9 @@ use crate::load::RecordingClient;
 use crate::load::pending_call::PendingCall;
 use crate::trace::{AccountIndex, TransferIndex};
 
-/// The backoff of the SDKs of release 0.3.0.
-const POLLING_BACKOFF: Backoff =
-    Backoff::new(Duration::from_millis(10), Duration::from_millis(250));
+/// The SDKs of release 0.3.0 double their backoff between these, whatever the answer is.
+const MIN_POLLING_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_POLLING_BACKOFF: Duration = Duration::from_millis(250);
 
 fn convert_rpc_error(error: ConnectError) -> ApiError {
     let lost_connection = || ApiError::new(ErrorCode::Unavailable, &error);
@@ -44,18 +46,12 @@ pub(super) struct Caller<'a> {
     shared: &'a SmallClients,
     client: &'a SmallClient,
     recording: &'a RecordingClient,
-    backoff: Backoff,
 }
 
 impl<'a> Caller<'a> {
     /// The clients take turns by `number`.
     pub fn new(shared: &'a SmallClients, recording: &'a RecordingClient, number: usize) -> Self {
-        let initial_backoff = RetryPolicy::default().initial_backoff;
-        let backoff = match shared.options.polling {
-            true => POLLING_BACKOFF,
-            false => Backoff::new(initial_backoff, RetryPolicy::FAILOVER_BACKOFF),
-        };
-        Self { shared, client: &shared.clients[number % shared.clients.len()], recording, backoff }
+        Self { shared, client: &shared.clients[number % shared.clients.len()], recording }
     }
 
     /// Repeats `attempt` until it gives a value or a final error.
@@ -63,13 +59,26 @@ impl<'a> Caller<'a> {
         &'a self,
         attempt: impl Fn() -> F,
     ) -> Result<T, ApiError> {
-        let mut backoff = self.backoff.clone();
+        let mut polling_backoff = Backoff::new(MIN_POLLING_BACKOFF, MAX_POLLING_BACKOFF);
+        let (started_at, mut retry_count) = (Instant::now(), 0);
         loop {
-            match attempt().await {
+            let error = match attempt().await {
                 Ok(Some(value)) => return Ok(value),
                 Err(error) if !error.is_retriable() => return Err(error),
-                _ => sleep(backoff.take_delay().mul_f64(rand::random_range(0.5..1.0))).await,
-            }
+                result => result.err(),
+            };
+            let delay = match error.filter(|_| !self.shared.options.polling) {
+                // After its first refusal for a gateway's own load, the SDK tries the next at once.
+                Some(error) if error.is_server_overloaded && retry_count == 0 => Duration::ZERO,
+                Some(error) => RetryPolicy::default().compute_backoff(
+                    &error,
+                    retry_count,
+                    started_at.elapsed(),
+                ),
+                None => polling_backoff.take_delay().mul_f64(rand::random_range(0.5..1.0)),
+            };
+            retry_count = retry_count.saturating_add(1);
+            sleep(delay).await;
         }
     }
 
@@ -87,8 +96,12 @@ impl<'a> Caller<'a> {
         let result =
             result.unwrap_or_else(|error| Err(ApiError::new(ErrorCode::Unavailable, error)));
         call.record_result(&result, build_reply);
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
-            self.client.leave_gateway(&self.shared.connector, &stub);
+        let is_gateway_at_fault = |error: &ApiError| {
+            error.code == ErrorCode::Unavailable
+                || error.is_server_overloaded && !self.shared.options.polling
+        };
+        if result.as_ref().is_err_and(is_gateway_at_fault) {
+            Box::pin(self.client.leave_gateway(&self.shared.connector, &stub)).await;
         }
         result
     }
@@ -116,6 +129,36 @@ impl<'a> Caller<'a> {
         self.verify_credit(&credit, exit).await.map(|()| credit)
     }
 
+    /// The history's check compares the exit with the row.
+    async fn verify_status(
+        &self,
+        status: &TransferStatus,
+        source: ChainId,
+    ) -> Result<(), ApiError> {
+        let TransferStatus::Certified { receipt, outputs } = status else { return Ok(()) };
+        check_match(receipt.certificate.header.chain == source && receipt.get_exits().len() == 1)?;
+        self.verify_proof(|registry, cache| receipt.verify(registry, cache)).await?;
+        match outputs.first() {
+            Some(OutputStatus::Settled(credit)) => {
+                self.verify_credit(credit, &receipt.get_exits()[0]).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Without an answer from the destination, the stage says nothing, and only the receipt counts.
+    fn build_wait_reply(&self, status: &TransferStatus) -> Reply {
+        match status {
+            TransferStatus::Certified { receipt, outputs }
+                if outputs
+                    .contains(&OutputStatus::ExitCertified(ClaimWait::UnansweredDestination)) =>
+            {
+                self.recording.build_withdrawal_reply(receipt)
+            }
+            _ => self.recording.build_status_reply(status),
+        }
+    }
+
     pub async fn submit(&self, index: TransferIndex) -> Result<OperationReceipt, ApiError> {
         let signed = &self.recording.get_table().build_signed_operation(index);
         let send = async |stub: Arc<Stub>| {
@@ -131,6 +174,51 @@ impl<'a> Caller<'a> {
         let build_reply = |receipt: &_| self.recording.build_withdrawal_reply(receipt);
         self.record_attempt(signed.operation.chain, Request::Withdraw(index), send, build_reply)
             .await
+    }
+
+    /// The status has a receipt.
+    pub async fn submit_and_wait(&self, index: TransferIndex) -> Result<TransferStatus, ApiError> {
+        let signed = &self.recording.get_table().build_signed_operation(index);
+        let source = signed.operation.chain;
+        let send = async |stub: Arc<Stub>| {
+            let request = proto::Operation {
+                encoded: encode_field(signed),
+                wait_for_settlement: true,
+                encoded_only: true,
+                ..Default::default()
+            };
+            let response = stub.submit(request).await.map_err(convert_rpc_error)?;
+            let status: TransferStatus =
+                response.into_owned().try_into().map_err(refuse_response)?;
+            check_match(status.get_receipt().is_some_and(|receipt| receipt.is_for(signed)))?;
+            self.verify_status(&status, source).await.map(|()| status)
+        };
+        let build_reply = |status: &_| self.build_wait_reply(status);
+        self.record_attempt(source, Request::Withdraw(index), send, build_reply).await
+    }
+
+    pub async fn wait_for_settlement(
+        &self,
+        index: TransferIndex,
+    ) -> Result<TransferStatus, ApiError> {
+        let query = self.recording.build_query(index);
+        let send = async |stub: Arc<Stub>| {
+            let request = proto::WaitForSettlementRequest {
+                transfers: vec![query.into()],
+                encoded_only: true,
+                ..Default::default()
+            };
+            let response = stub.wait_for_settlement(request).await.map_err(convert_rpc_error)?;
+            let mut results = response.into_owned().results;
+            check_match(results.len() == 1)?;
+            let proto::SettlementResult { status, error } = results.remove(0);
+            error.into_option().map_or(Ok(()), |error| Err(ApiError::from(error)))?;
+            let status =
+                status.into_option().unwrap_or_default().try_into().map_err(refuse_response)?;
+            self.verify_status(&status, query.source).await.map(|()| status)
+        };
+        let build_reply = |status: &_| self.build_wait_reply(status);
+        self.record_attempt(query.source, Request::GetStatus(index), send, build_reply).await
     }
 
     /// `bundle` proves only `exit`.
@@ -178,16 +266,7 @@ impl<'a> Caller<'a> {
             let response =
                 stub.get_transfer_status(query.into()).await.map_err(convert_rpc_error)?;
             let status = response.into_owned().try_into().map_err(refuse_response)?;
-            // The history's check compares the exit with the row.
-            if let TransferStatus::Certified { receipt, outputs } = &status {
-                let is_of_source = receipt.certificate.header.chain == query.source;
-                check_match(is_of_source && receipt.get_exits().len() == 1)?;
-                self.verify_proof(|registry, cache| receipt.verify(registry, cache)).await?;
-                if let Some(OutputStatus::Settled(credit)) = outputs.first() {
-                    self.verify_credit(credit, &receipt.get_exits()[0]).await?;
-                }
-            }
-            Ok(status)
+            self.verify_status(&status, query.source).await.map(|()| status)
         };
         let build_reply = |status: &_| self.recording.build_status_reply(status);
         self.record_attempt(query.source, Request::GetStatus(index), send, build_reply).await

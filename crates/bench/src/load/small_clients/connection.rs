@@ -15,6 +15,8 @@ use connectrpc::http::Uri;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::ClientMode;
 
@@ -24,6 +26,7 @@ const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_millis(1_500);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The most calls that wait for one connection.
 const MAX_QUEUED_CALLS: usize = 1_024;
 
@@ -65,6 +68,12 @@ impl Connector {
         Ok(Self { configs, tls: Arc::new(tls) })
     }
 
+    async fn probe_gateway(&self, index: usize) -> bool {
+        let authority = self.configs[index % self.configs.len()].base_uri().authority();
+        let attempt = TcpStream::connect(authority.map_or("", |authority| authority.as_str()));
+        matches!(timeout(PROBE_TIMEOUT, attempt).await, Ok(Ok(_)))
+    }
+
     /// The stub connects on first use, and again after a failure.
     fn build_stub(&self, client_index: u32, gateway_index: usize) -> Arc<Stub> {
         let config = self.configs[gateway_index % self.configs.len()].clone();
@@ -93,12 +102,14 @@ pub(super) struct SmallClient {
     index: u32,
     /// The current gateway's index and stub.
     route: Mutex<(usize, Arc<Stub>)>,
+    /// Held while it looks for another gateway.
+    probe: tokio::sync::Mutex<()>,
 }
 
 impl SmallClient {
     pub fn new(connector: &Connector, index: u32, gateway_index: usize) -> Self {
         let route = Mutex::new((gateway_index, connector.build_stub(index, gateway_index)));
-        Self { index, route }
+        Self { index, route, probe: Default::default() }
     }
 
     pub fn get_stub(&self) -> Arc<Stub> {
@@ -110,12 +121,21 @@ impl SmallClient {
         _ = self.get_stub().get_certificate(GetCertificateRequest::default()).await;
     }
 
-    /// Moves to the next gateway, unless a concurrent call has already left that of `failed`.
-    pub fn leave_gateway(&self, connector: &Connector, failed: &Arc<Stub>) {
-        let (gateway_index, stub) = &mut *self.route.lock();
-        if Arc::ptr_eq(stub, failed) {
-            *gateway_index += 1;
-            *stub = connector.build_stub(self.index, *gateway_index);
+    /// Moves to the next gateway that accepts a connection, as the SDK does, unless a concurrent call
+    /// has already left that of `failed`.
+    pub async fn leave_gateway(&self, connector: &Connector, failed: &Arc<Stub>) {
+        let _probe = self.probe.lock().await;
+        let (failed_index, stub) = self.route.lock().clone();
+        if !Arc::ptr_eq(&stub, failed) {
+            return;
         }
+        let mut next_index = failed_index + 1;
+        for index in (failed_index + 1..).take(connector.configs.len()) {
+            if connector.probe_gateway(index).await {
+                next_index = index;
+                break;
+            }
+        }
+        *self.route.lock() = (next_index, connector.build_stub(self.index, next_index));
     }
 }

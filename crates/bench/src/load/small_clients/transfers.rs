@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use buttonwood_client::{ApiError, Stage};
-use buttonwood_protocol::{Exit, OperationReceipt};
+use buttonwood_client::{ApiError, Stage, TransferStatus};
+use buttonwood_protocol::OperationReceipt;
 use futures::TryFutureExt;
 use tokio::time::sleep_until;
 
-use super::ClientMode;
 use super::calls::Caller;
+use super::{ClientMode, ClientOptions};
 use crate::history::Event;
 use crate::load::Load;
 use crate::trace::TransferIndex;
@@ -25,12 +25,17 @@ async fn settle_row(load: Arc<Load>, index: TransferIndex) {
     let (client, recorder) = (load.get_client(), load.get_recorder());
     let caller = Caller::new(&load.small_clients, client, index as usize);
     load.probe_targets.set_sent_row(index);
-    let result = caller.repeat_attempts(|| caller.submit(index).map_ok(Some)).await;
+    // Each step is boxed, so that the task needs the memory of only one call at a time.
+    let (result, is_settled) = match Box::pin(submit_row(&load, &caller, index)).await {
+        Ok((receipt, is_settled)) => (Ok(receipt), is_settled),
+        Err(error) => (Err(error), false),
+    };
     match &result {
         Ok(receipt) => {
             load.show_receipt(index, receipt);
-            // Boxed, so that the task needs the memory of only one call at a time.
-            if let Ok(true) = Box::pin(obtain_credit(&load, &caller, index, receipt)).await {
+            if is_settled
+                || Box::pin(obtain_credit(&load, &caller, index, receipt)).await == Ok(true)
+            {
                 let time_us = recorder.get_time_us();
                 recorder.record_event(&Event::CreditObtained { transfer: index, time_us });
             }
@@ -38,6 +43,23 @@ async fn settle_row(load: Arc<Load>, index: TransferIndex) {
         Err(_) => load.probe_targets.add_rejected_row(index),
     }
     client.mark_answered(index, &result);
+}
+
+/// Returns the receipt, and whether the same call has brought the credit.
+async fn submit_row(
+    load: &Load,
+    caller: &Caller<'_>,
+    index: TransferIndex,
+) -> Result<(OperationReceipt, bool), ApiError> {
+    if load.small_clients.options.polling {
+        return Ok((caller.repeat_attempts(|| caller.submit(index).map_ok(Some)).await?, false));
+    }
+    let status = caller.repeat_attempts(|| caller.submit_and_wait(index).map_ok(Some)).await?;
+    let is_settled = status.get_stage() == Stage::Settled;
+    let TransferStatus::Certified { receipt, .. } = status else {
+        unreachable!("it has a receipt")
+    };
+    Ok((receipt, is_settled))
 }
 
 /// Returns whether the client has verified the row's credit, which it does unless it never claims.
@@ -53,25 +75,22 @@ async fn obtain_credit(
         let bundle = &receipt.build_claim_bundle(0).expect("the receipt is verified");
         sleep_until(load.convert_to_instant(due_time_ms)).await;
         caller.repeat_attempts(|| caller.claim(bundle, exit).map_ok(Some)).await?;
-    } else {
-        poll_for_credit(load, caller, index, exit).await?;
+        return Ok(true);
+    }
+    let select_settled =
+        |status: TransferStatus| (status.get_stage() == Stage::Settled).then_some(());
+    let ClientOptions { polling, client_mode, .. } = load.small_clients.options;
+    // The TypeScript SDK of release 0.3.0 polls the status, and the Rust SDK the destination.
+    match (polling, client_mode) {
+        (false, _) => {
+            caller
+                .repeat_attempts(|| caller.wait_for_settlement(index).map_ok(select_settled))
+                .await?
+        }
+        (true, ClientMode::Json) => {
+            caller.repeat_attempts(|| caller.get_status(index).map_ok(select_settled)).await?
+        }
+        (true, _) => drop(caller.repeat_attempts(|| caller.get_claim(exit)).await?),
     }
     Ok(true)
-}
-
-/// The Rust SDK of release 0.3.0 asks the destination, and the TypeScript SDK for the status.
-async fn poll_for_credit(
-    load: &Load,
-    caller: &Caller<'_>,
-    index: TransferIndex,
-    exit: &Exit,
-) -> Result<(), ApiError> {
-    if load.small_clients.options.client_mode != ClientMode::Json {
-        return caller.repeat_attempts(|| caller.get_claim(exit)).await.map(drop);
-    }
-    let poll_status = || {
-        let status = caller.get_status(index);
-        status.map_ok(|status| (status.get_stage() == Stage::Settled).then_some(()))
-    };
-    caller.repeat_attempts(poll_status).await
 }
