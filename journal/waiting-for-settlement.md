@@ -23,6 +23,14 @@ The SDKs use the stream `WaitForCredits`. It takes the exits of a receipt, so it
 
 Browsers have six connections to a server without TLS. The TypeScript SDK therefore keeps three partly filled requests open. When a fourth is due, it aborts the oldest after 250 ms and moves its waits into the new one.
 
+| TypeScript SDK, 3,000 concurrent transfers, client CPU for each, signing included | Without a wait | With `waitForSettlement` | Share of the rate |
+|---|---|---|---|
+| Release 0.3.0, one run | 0.7 to 1.0 ms | 11.1 ms | 6 to 9% |
+| Now, three runs | 0.65 to 0.95 ms | 1.06 to 1.27 ms | 67% |
+
+Both ran at once, against development builds on a saturated machine. The goal was 70%. Without signing, the share is 50%: a credit's receipt has its own Merkle path and exit, so it costs as much to verify as the withdrawal's.
+Comparing the exit's bytes instead of decoding it gained no more than the noise, and was dropped. One multiproof for a group's credits is the next step, and is not built.
+
 ## Earlier bugs that this must not repeat
 
 | Bug | Rule |
