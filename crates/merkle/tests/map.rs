@@ -8,6 +8,7 @@ use buttonwood_merkle::map::{
     compute_empty_root,
 };
 use proptest::prelude::*;
+use sha2::{Digest, Sha256};
 
 type Model = BTreeMap<u128, u128>;
 
@@ -72,6 +73,17 @@ fn compute_model_root(model: &Model) -> Hash {
 #[derive(Default)]
 struct NodeStore(BTreeMap<Hash, StoredNode>);
 
+impl NodeStore {
+    fn store_changes(&mut self, map: &mut MerkleMap, is_evicted: bool) {
+        map.store_changes(if is_evicted { 0 } else { usize::MAX }, |hash, node| {
+            match node {
+                Some(node) => self.0.insert(*hash, *node),
+                None => self.0.remove(hash),
+            };
+        });
+    }
+}
+
 impl NodeSource for NodeStore {
     fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
         self.0.get(hash).copied()
@@ -114,12 +126,7 @@ proptest! {
             }
             run_steps(&steps, &mut map, &mut model, &store).unwrap();
             map.finish_recording();
-            map.store_changes(if is_evicted { 0 } else { usize::MAX }, |hash, node| {
-                match node {
-                    Some(node) => store.0.insert(*hash, *node),
-                    None => store.0.remove(hash),
-                };
-            });
+            store.store_changes(&mut map, is_evicted);
             prop_assert_eq!(map.compute_root(), compute_model_root(&model));
             prop_assert_eq!(store.0.len(), (2 * model.len()).saturating_sub(1));
             let mut reopened = MerkleMap::from_root(map.compute_root());
@@ -199,5 +206,62 @@ proptest! {
         prop_assert_eq!(&merged, &record_round(&mut build_map(), &rounds.concat()));
         let mut map = MerkleMap::from_pruned(&merged).unwrap();
         prop_assert!(rounds.iter().map(|round| record_round(&mut map, round)).eq(recordings));
+    }
+}
+
+/// Computes the root of sorted `entries` from the definition in `docs/protocol.md`.
+fn compute_reference_root(entries: &[(u128, u128)]) -> Hash {
+    let input = match entries {
+        [] => vec![0x04],
+        [(key, value)] => [&[0x02][..], &key.to_le_bytes(), &value.to_le_bytes()].concat(),
+        [(first_key, _), .., (last_key, _)] => {
+            let bit = (first_key ^ last_key).ilog2();
+            let split = last_key >> bit << bit;
+            let (left, right) = entries.split_at(entries.partition_point(|it| it.0 < split));
+            let (left, right) = (compute_reference_root(left), compute_reference_root(right));
+            [&[0x03][..], &split.to_le_bytes(), &left, &right].concat()
+        }
+    };
+    Sha256::digest(input).into()
+}
+
+/// Enough of them change at each depth to be hashed in batches.
+fn generate_many_steps() -> impl Strategy<Value = Vec<Step>> {
+    let step = (0..5u8, 0..600u128).prop_map(|(kind, key)| match kind {
+        0 => Step::FindSuccessor(key << 60),
+        1 => Step::Delete(key << 60),
+        _ => Step::Put(key << 60, kind.into()),
+    });
+    prop::collection::vec(step, 0..400)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_large_map_has_the_reference_root_and_recording_whenever_it_is_hashed_or_stored(
+        rounds in prop::collection::vec((generate_many_steps(), any::<bool>()), 1..5),
+    ) {
+        let (mut map, mut model, mut store) = (MerkleMap::default(), Model::new(), NodeStore::default());
+        for (steps, is_evicted) in rounds {
+            let (previous_root, mut previous_model) = (map.compute_root(), model.clone());
+            let (first_steps, last_steps) = steps.split_at(steps.len() / 2);
+            map.start_recording();
+            run_steps(first_steps, &mut map, &mut model, &store).unwrap();
+            store.store_changes(&mut map, is_evicted);
+            run_steps(last_steps, &mut map, &mut model, &store).unwrap();
+            let pruned = map.finish_recording();
+            let root = compute_reference_root(&Vec::from_iter(model.clone()));
+            prop_assert_eq!(map.compute_root(), root);
+            store.store_changes(&mut map, is_evicted);
+            prop_assert_eq!(store.0.len(), (2 * model.len()).saturating_sub(1));
+
+            let mut copy = MerkleMap::from_pruned(&pruned).unwrap();
+            prop_assert_eq!(copy.compute_root(), previous_root);
+            copy.start_recording();
+            run_steps(&steps, &mut copy, &mut previous_model, &NoSource).unwrap();
+            prop_assert_eq!(copy.finish_recording(), pruned);
+            prop_assert_eq!(copy.compute_root(), root);
+        }
     }
 }

@@ -4,17 +4,20 @@
 //! Any subtree may be absent from memory. A chain loads such a node from its [`NodeSource`]; a
 //! checker has none, so reaching one is an error, never absence.
 
+mod arena;
 mod node;
 mod pruned;
+mod recording;
 mod trie;
 
 use std::ops::RangeInclusive;
 
-use foldhash::{HashMap, HashMapExt};
-use node::{Content, Node};
+use arena::{Arena, Content, Link, Location, Node};
+use node::get_suffix_mask;
 pub use node::{StoredNode, compute_empty_root};
 pub use pruned::{PrunedMap, PrunedNode};
-use trie::{Deletion, Tracker};
+use recording::Recording;
+use trie::{Deletion, Trie};
 
 use crate::Hash;
 
@@ -42,40 +45,56 @@ impl NodeSource for NoSource {
 
 #[derive(Debug, Default)]
 pub struct MerkleMap {
-    root: Option<Node>,
-    recorded_root: Option<Hash>,
-    tracker: Tracker,
+    trie: Trie,
     /// The last recording before the last [`Self::store_changes`].
     stored_recording_id: u64,
-    /// About how many nodes the next recording visits, so that its table does not have to grow.
-    expected_visit_count: usize,
+    /// About how many nodes the next recording has, so that it does not have to grow.
+    expected_recording_length: usize,
+}
+
+/// Returns those of the ascending `ranges` that can read each child of the branch at `split`.
+fn split_ranges(split: u128, ranges: &[RangeInclusive<u128>]) -> [&[RangeInclusive<u128>]; 2] {
+    let mask = get_suffix_mask(split);
+    let ranges = &ranges[..ranges.partition_point(|it| *it.start() <= split | mask)];
+    let left_end = ranges.partition_point(|it| *it.start() < split);
+    let mut right_start = ranges.partition_point(|it| *it.end() < split);
+    // The successor of a key within the left child may be the right one's first entry.
+    if ranges[..right_start].last().is_some_and(|it| *it.end() > split & !mask) {
+        right_start -= 1;
+    }
+    [&ranges[..left_end], &ranges[right_start..]]
 }
 
 impl MerkleMap {
+    fn from_arena(arena: Arena) -> Self {
+        Self { trie: Trie { arena, ..Trie::default() }, ..Self::default() }
+    }
+
     /// Opens a map whose nodes are all in a [`NodeSource`].
     pub fn from_root(root: Hash) -> Self {
-        let root = (root != compute_empty_root()).then_some(Node::Pruned(root));
-        Self { root, ..Self::default() }
+        let mut map = Self::default();
+        map.trie.arena.root = (root != compute_empty_root()).then_some(Link::from_hash(root));
+        map
     }
 
     pub fn from_pruned(pruned: &PrunedMap) -> Result<Self, MapError> {
         if pruned.nodes == [PrunedNode::Hash(compute_empty_root())] {
             return Err(MapError::Malformed("an empty map is encoded without nodes"));
         }
-        let visited = pruned.nodes.iter().filter(|node| !matches!(node, PrunedNode::Hash(_)));
-        Ok(Self {
-            root: pruned.build_trie()?,
-            expected_visit_count: visited.count(),
-            ..Self::default()
-        })
+        let map = Self::from_arena(pruned.build_trie()?);
+        Ok(Self { expected_recording_length: pruned.nodes.len(), ..map })
+    }
+
+    fn is_empty(&self) -> bool {
+        self.trie.arena.root.is_none()
     }
 
     pub fn compute_root(&mut self) -> Hash {
-        self.root.as_mut().map_or_else(compute_empty_root, Node::compute_hash)
+        self.trie.arena.hash_changes().unwrap_or_else(compute_empty_root)
     }
 
     pub fn get(&mut self, key: u128, source: &impl NodeSource) -> Result<Option<u128>, MapError> {
-        self.root.as_mut().map_or(Ok(None), |root| self.tracker.get(root, key, source))
+        if self.is_empty() { Ok(None) } else { self.trie.get(key, source) }
     }
 
     /// Returns the entry with the smallest key that is at least `key`.
@@ -84,7 +103,11 @@ impl MerkleMap {
         key: u128,
         source: &impl NodeSource,
     ) -> Result<Option<(u128, u128)>, MapError> {
-        self.root.as_mut().map_or(Ok(None), |root| self.tracker.find_successor(root, key, source))
+        if self.is_empty() {
+            Ok(None)
+        } else {
+            self.trie.find_successor(Location::Root, key, source)
+        }
     }
 
     pub fn put(
@@ -93,54 +116,60 @@ impl MerkleMap {
         value: u128,
         source: &impl NodeSource,
     ) -> Result<(), MapError> {
-        match &mut self.root {
-            Some(root) => self.tracker.put(root, key, value, source)?,
-            None => self.root = Some(Node::new(Content::Leaf { key, value })),
+        if self.is_empty() {
+            self.trie.arena.root = Some(self.trie.create_subtree(Content::Leaf { key, value }));
+            return Ok(());
         }
-        Ok(())
+        self.trie.put(Location::Root, key, value, source)
     }
 
     pub fn delete(&mut self, key: u128, source: &impl NodeSource) -> Result<(), MapError> {
-        if let Some(root) = &mut self.root
-            && self.tracker.delete(root, key, source)? == Deletion::ThisNode
+        if !self.is_empty() && self.trie.delete(Location::Root, key, source)? == Deletion::ThisNode
         {
-            self.root = None;
+            self.trie.arena.root = None;
         }
         Ok(())
     }
 
-    /// Returns a map on which each key of the ascending `ranges`, and its successor, can be read with
-    /// this map's present node source. It copies only the nodes above them that the source lacks.
+    /// Returns a map on which each key of `ranges`, and its successor, can be read with this map's
+    /// present node source. It copies only the nodes above them that the source lacks. The starts of
+    /// `ranges` ascend, and so do their ends.
     pub fn copy_ranges(&mut self, ranges: &[RangeInclusive<u128>]) -> Self {
-        Self { root: self.root.as_mut().map(|root| root.copy_unstored(ranges)), ..Self::default() }
+        self.trie.arena.hash_changes();
+        let mut copy = Self::from_arena(self.trie.arena.copy_nodes(ranges, |node, ranges| {
+            (!node.is_stored && !ranges.is_empty()).then(|| match node.content {
+                Content::Leaf { .. } => [&[][..]; 2],
+                Content::Branch { split, .. } => split_ranges(split, ranges),
+            })
+        }));
+        // The copied nodes keep their ids, which a recording of the copy must exceed.
+        copy.trie.recording_id = self.trie.recording_id;
+        copy
     }
 
     /// Lists the entries that are in memory.
     pub fn list_loaded_entries(&self) -> Vec<(u128, u128)> {
-        let (mut entries, mut stack) = (Vec::new(), Vec::from_iter(&self.root));
-        while let Some(node) = stack.pop() {
-            let Node::Loaded(node) = node else { continue };
-            match &node.content {
-                Content::Leaf { key, value } => entries.push((*key, *value)),
-                Content::Branch { children, .. } => stack.extend(children),
-            }
-        }
-        entries
+        let arena = &self.trie.arena;
+        Vec::from_iter(arena.iterate_links().filter_map(|link| match arena[link.node?].content {
+            Content::Leaf { key, value } => Some((key, value)),
+            Content::Branch { .. } => None,
+        }))
     }
 
     /// Starts to note the nodes that operations visit.
     pub fn start_recording(&mut self) {
-        self.recorded_root = self.root.as_mut().map(Node::compute_hash);
-        self.tracker.recording_id += 1;
-        self.tracker.visited = Some(HashMap::with_capacity(self.expected_visit_count));
+        let Trie { arena, recording_id, recording, .. } = &mut self.trie;
+        arena.hash_changes();
+        *recording_id += 1;
+        *recording = Some(Recording::start(arena.root.as_mut(), self.expected_recording_length));
     }
 
     /// Returns the smallest copy of the map, as it was at [`Self::start_recording`], on which the
-    /// operations since then can be repeated.
+    /// operations since then can be repeated. Without a recording, it is empty.
     pub fn finish_recording(&mut self) -> PrunedMap {
-        let visited = self.tracker.visited.take().unwrap_or_default();
-        self.expected_visit_count = visited.len();
-        PrunedMap::from_visited(self.recorded_root, &visited)
+        let pruned = self.trie.recording.take().map(Recording::finish).unwrap_or_default();
+        self.expected_recording_length = pruned.nodes.len();
+        pruned
     }
 
     /// Passes each change since the last call to `write`, in the order in which to apply them: a
@@ -151,41 +180,25 @@ impl MerkleMap {
         max_loaded_nodes: usize,
         mut write: impl FnMut(&Hash, Option<&StoredNode>),
     ) {
-        for hash in std::mem::take(&mut self.tracker.obsolete) {
+        let Trie { arena, recording_id, recording, obsolete } = &mut self.trie;
+        for hash in std::mem::take(obsolete) {
             write(&hash, None);
         }
-        let mut stack = Vec::from_iter(&mut self.root);
-        while let Some(node) = stack.pop() {
-            let hash = node.compute_hash();
-            if let Node::Loaded(node) = node
-                && !std::mem::replace(&mut node.is_stored, true)
+        arena.hash_changes();
+        let mut stack = Vec::from_iter(arena.root);
+        while let Some(link) = stack.pop() {
+            if let Some(Node { content, is_stored, .. }) = link.node.map(|id| &mut arena[id])
+                && !std::mem::replace(is_stored, true)
             {
-                write(&hash, Some(&node.compute_stored_form()));
-                if let Content::Branch { children, .. } = &mut node.content {
-                    stack.extend(children);
-                }
+                write(&link.get_hash(), Some(&content.to_stored()));
+                stack.extend(content.get_children());
             }
         }
-        if self.tracker.loaded_count > max_loaded_nodes {
-            self.prune_idle_nodes();
+        // A recording would take a node that is loaded again for one that it has not visited.
+        if recording.is_none() && arena.count_nodes() > max_loaded_nodes {
+            let is_recent = |node: &Node| node.recording_id > self.stored_recording_id;
+            *arena = arena.copy_nodes((), |node, ()| is_recent(node).then_some([(); 2]));
         }
-        self.stored_recording_id = self.tracker.recording_id;
-    }
-
-    /// Every node must be stored.
-    fn prune_idle_nodes(&mut self) {
-        self.tracker.loaded_count = 0;
-        let mut stack = Vec::from_iter(&mut self.root);
-        while let Some(node) = stack.pop() {
-            if matches!(node, Node::Loaded(node) if node.recording_id <= self.stored_recording_id) {
-                *node = Node::Pruned(node.compute_hash());
-            }
-            if let Node::Loaded(node) = node {
-                self.tracker.loaded_count += 1;
-                if let Content::Branch { children, .. } = &mut node.content {
-                    stack.extend(children);
-                }
-            }
-        }
+        self.stored_recording_id = *recording_id;
     }
 }

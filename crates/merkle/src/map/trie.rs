@@ -1,151 +1,23 @@
 //! The trie algorithms of the Merkle map. Every access to a node's content goes through
-//! [`Tracker::visit`], which is what defines a pruned copy.
+//! [`Trie::visit`], which is what defines a pruned copy.
 
-use foldhash::HashMap;
-
-use super::node::{Content, LoadedNode, Node, StoredNode, get_suffix_mask, is_under_branch};
+use super::arena::{Arena, Content, Link, Location, Node, NodeId};
+use super::node::{get_suffix_mask, is_under_branch};
+use super::recording::Recording;
 use super::{MapError, NodeSource};
 use crate::Hash;
 
-/// What the algorithms note as they go: loaded, visited and replaced nodes.
+/// The nodes, and what the algorithms note as they go. Each algorithm needs a root.
 #[derive(Debug, Default)]
-pub(super) struct Tracker {
+pub(super) struct Trie {
+    pub arena: Arena,
     pub recording_id: u64,
-    /// The nodes that the current recording has visited, as they were when it started.
-    pub visited: Option<HashMap<Hash, StoredNode>>,
+    pub recording: Option<Recording>,
     /// Stored nodes that are no longer part of the trie.
     pub obsolete: Vec<Hash>,
-    /// An upper bound on the number of nodes in memory.
-    pub loaded_count: usize,
 }
 
-impl Tracker {
-    fn visit<'a>(
-        &mut self,
-        node: &'a mut Node,
-        source: &impl NodeSource,
-    ) -> Result<&'a mut LoadedNode, MapError> {
-        if let Node::Pruned(hash) = *node {
-            *node = Node::from_stored(hash, source.load_node(&hash).ok_or(MapError::PrunedNode)?);
-            self.loaded_count += 1;
-        }
-        let Node::Loaded(node) = node else { unreachable!("the node was just loaded") };
-        if let (Some(visited), Some(hash)) = (&mut self.visited, node.hash)
-            && node.recording_id != self.recording_id
-        {
-            node.recording_id = self.recording_id;
-            visited.insert(hash, node.compute_stored_form());
-        }
-        Ok(node)
-    }
-
-    fn mark_changed(&mut self, node: &mut LoadedNode) {
-        let hash = node.hash.take();
-        if std::mem::take(&mut node.is_stored) {
-            self.obsolete.extend(hash);
-        }
-    }
-
-    pub fn get(
-        &mut self,
-        node: &mut Node,
-        key: u128,
-        source: &impl NodeSource,
-    ) -> Result<Option<u128>, MapError> {
-        match &mut self.visit(node, source)?.content {
-            Content::Leaf { key: leaf_key, value } => Ok((*leaf_key == key).then_some(*value)),
-            Content::Branch { split, .. } if !is_under_branch(*split, key) => Ok(None),
-            Content::Branch { split, children } => {
-                self.get(&mut children[usize::from(key >= *split)], key, source)
-            }
-        }
-    }
-
-    pub fn find_successor(
-        &mut self,
-        node: &mut Node,
-        key: u128,
-        source: &impl NodeSource,
-    ) -> Result<Option<(u128, u128)>, MapError> {
-        match &mut self.visit(node, source)?.content {
-            Content::Leaf { key: leaf_key, value } => {
-                Ok((*leaf_key >= key).then_some((*leaf_key, *value)))
-            }
-            Content::Branch { split, .. } if key > *split | get_suffix_mask(*split) => Ok(None),
-            Content::Branch { split, children: [left, right] } => {
-                if key < *split
-                    && let Some(entry) = self.find_successor(left, key, source)?
-                {
-                    return Ok(Some(entry));
-                }
-                self.find_successor(right, key, source)
-            }
-        }
-    }
-
-    pub fn put(
-        &mut self,
-        node: &mut Node,
-        key: u128,
-        value: u128,
-        source: &impl NodeSource,
-    ) -> Result<(), MapError> {
-        let loaded = self.visit(node, source)?;
-        let neighbor_key = match &mut loaded.content {
-            Content::Leaf { key: leaf_key, value: leaf_value } if *leaf_key == key => {
-                *leaf_value = value;
-                self.mark_changed(loaded);
-                return Ok(());
-            }
-            Content::Branch { split, children } if is_under_branch(*split, key) => {
-                self.put(&mut children[usize::from(key >= *split)], key, value, source)?;
-                self.mark_changed(loaded);
-                return Ok(());
-            }
-            Content::Leaf { key, .. } => *key,
-            Content::Branch { split, .. } => *split,
-        };
-        let bit = (key ^ neighbor_key).ilog2();
-        let split = (key >> bit | 1) << bit;
-        let neighbor = take_node(node);
-        let leaf = Node::new(Content::Leaf { key, value });
-        let children = if key < split { [leaf, neighbor] } else { [neighbor, leaf] };
-        *node = Node::new(Content::Branch { split, children });
-        self.loaded_count += 2;
-        Ok(())
-    }
-
-    pub fn delete(
-        &mut self,
-        node: &mut Node,
-        key: u128,
-        source: &impl NodeSource,
-    ) -> Result<Deletion, MapError> {
-        let loaded = self.visit(node, source)?;
-        let (deletion, sibling) = match &mut loaded.content {
-            Content::Leaf { key: leaf_key, .. } if *leaf_key == key => (Deletion::ThisNode, None),
-            Content::Branch { split, children } if is_under_branch(*split, key) => {
-                let side = usize::from(key >= *split);
-                match self.delete(&mut children[side], key, source)? {
-                    Deletion::Absent => return Ok(Deletion::Absent),
-                    Deletion::Descendant => (Deletion::Descendant, None),
-                    Deletion::ThisNode => {
-                        (Deletion::Descendant, Some(take_node(&mut children[1 - side])))
-                    }
-                }
-            }
-            _ => return Ok(Deletion::Absent),
-        };
-        self.mark_changed(loaded);
-        if let Some(sibling) = sibling {
-            *node = sibling;
-            self.loaded_count = self.loaded_count.saturating_sub(2);
-        }
-        Ok(deletion)
-    }
-}
-
-/// Where a deletion found its key. The caller removes the node on `ThisNode`.
+/// Where a deletion found its key. The caller unlinks the node on `ThisNode`.
 #[derive(PartialEq)]
 pub(super) enum Deletion {
     Absent,
@@ -153,6 +25,143 @@ pub(super) enum Deletion {
     ThisNode,
 }
 
-fn take_node(node: &mut Node) -> Node {
-    std::mem::replace(node, Node::Pruned(Hash::default()))
+impl Trie {
+    fn visit(&mut self, location: Location, source: &impl NodeSource) -> Result<NodeId, MapError> {
+        let link = self.arena.get_link(location);
+        let (slot, id) = match link.node {
+            Some(id) => (link.recording_slot, id),
+            None => (link.recording_slot, self.load_node(location, source)?),
+        };
+        let node = &mut self.arena[id];
+        if let Some(recording) = &mut self.recording
+            && node.recording_id != self.recording_id
+        {
+            node.recording_id = self.recording_id;
+            recording.record_node(slot, &mut node.content);
+        }
+        Ok(id)
+    }
+
+    fn load_node(
+        &mut self,
+        location: Location,
+        source: &impl NodeSource,
+    ) -> Result<NodeId, MapError> {
+        let hash = self.arena.get_link(location).get_hash();
+        let content = source.load_node(&hash).ok_or(MapError::PrunedNode)?.into();
+        let id = self.arena.insert_node(Node { content, is_stored: true, recording_id: 0 });
+        self.arena.get_link(location).node = Some(id);
+        Ok(id)
+    }
+
+    /// `id` is the node at `location`.
+    fn mark_changed(&mut self, location: Location, id: NodeId) {
+        let hash = self.arena.get_link(location).hash.take();
+        if std::mem::take(&mut self.arena[id].is_stored) {
+            self.obsolete.extend(hash);
+        }
+    }
+
+    /// The current recording never records the new node.
+    pub fn create_subtree(&mut self, content: Content) -> Link {
+        self.arena.create_subtree(content, self.recording_id)
+    }
+
+    pub fn get(&mut self, key: u128, source: &impl NodeSource) -> Result<Option<u128>, MapError> {
+        let mut location = Location::Root;
+        loop {
+            let id = self.visit(location, source)?;
+            match self.arena[id].content {
+                Content::Leaf { key: leaf_key, value } => {
+                    return Ok((leaf_key == key).then_some(value));
+                }
+                Content::Branch { split, .. } if !is_under_branch(split, key) => return Ok(None),
+                Content::Branch { split, .. } => location = id.locate_child(key >= split),
+            }
+        }
+    }
+
+    pub fn find_successor(
+        &mut self,
+        location: Location,
+        key: u128,
+        source: &impl NodeSource,
+    ) -> Result<Option<(u128, u128)>, MapError> {
+        let id = self.visit(location, source)?;
+        match self.arena[id].content {
+            Content::Leaf { key: leaf_key, value } => {
+                Ok((leaf_key >= key).then_some((leaf_key, value)))
+            }
+            Content::Branch { split, .. } if key > split | get_suffix_mask(split) => Ok(None),
+            Content::Branch { split, .. } => {
+                if key < split
+                    && let Some(entry) = self.find_successor(id.locate_child(false), key, source)?
+                {
+                    return Ok(Some(entry));
+                }
+                self.find_successor(id.locate_child(true), key, source)
+            }
+        }
+    }
+
+    pub fn put(
+        &mut self,
+        location: Location,
+        key: u128,
+        value: u128,
+        source: &impl NodeSource,
+    ) -> Result<(), MapError> {
+        let id = self.visit(location, source)?;
+        let neighbor_key = match self.arena[id].content {
+            Content::Leaf { key: leaf_key, value: ref mut leaf_value } if leaf_key == key => {
+                *leaf_value = value;
+                self.mark_changed(location, id);
+                return Ok(());
+            }
+            Content::Branch { split, .. } if is_under_branch(split, key) => {
+                self.put(id.locate_child(key >= split), key, value, source)?;
+                self.mark_changed(location, id);
+                return Ok(());
+            }
+            Content::Leaf { key, .. } => key,
+            Content::Branch { split, .. } => split,
+        };
+        let bit = (key ^ neighbor_key).ilog2();
+        let split = (key >> bit | 1) << bit;
+        let neighbor = *self.arena.get_link(location);
+        let leaf = self.create_subtree(Content::Leaf { key, value });
+        let children = if key < split { [leaf, neighbor] } else { [neighbor, leaf] };
+        *self.arena.get_link(location) = self.create_subtree(Content::Branch { split, children });
+        Ok(())
+    }
+
+    pub fn delete(
+        &mut self,
+        location: Location,
+        key: u128,
+        source: &impl NodeSource,
+    ) -> Result<Deletion, MapError> {
+        let id = self.visit(location, source)?;
+        match self.arena[id].content {
+            Content::Leaf { key: leaf_key, .. } if leaf_key == key => {
+                self.mark_changed(location, id);
+                self.arena.remove_node(id);
+                Ok(Deletion::ThisNode)
+            }
+            Content::Branch { split, .. } if is_under_branch(split, key) => {
+                let deletion = self.delete(id.locate_child(key >= split), key, source)?;
+                if deletion == Deletion::Absent {
+                    return Ok(deletion);
+                }
+                self.mark_changed(location, id);
+                if deletion == Deletion::ThisNode {
+                    let sibling = *self.arena.get_link(id.locate_child(key < split));
+                    *self.arena.get_link(location) = sibling;
+                    self.arena.remove_node(id);
+                }
+                Ok(Deletion::Descendant)
+            }
+            _ => Ok(Deletion::Absent),
+        }
+    }
 }
