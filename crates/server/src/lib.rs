@@ -7,6 +7,7 @@
 pub mod addresses;
 pub mod backup;
 pub mod config;
+mod elastic_workers;
 pub mod error;
 pub mod files;
 mod genesis_file;
