@@ -13,7 +13,11 @@ mod demo;
 mod deploy;
 mod devnet;
 mod failure;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap_retention;
 mod host;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod huge_pages;
 mod key_file;
 mod listings;
 mod member;
@@ -102,10 +106,12 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
                 false => NodeLifetime::Independent,
             };
             let node = LoadedNode::load_with_state(&config, state_directory)?;
+            #[cfg(all(target_os = "linux", target_env = "gnu"))]
+            huge_pages::map_code_in_huge_pages();
             if matches!(node.config.node, NodeId::Gateway(_)) {
                 allocator::select_mimalloc_without_huge_pages();
             }
-            buttonwood_runtime::set_heavy_load_handler(allocator::select_mimalloc);
+            buttonwood_runtime::set_epoch_size_handler(allocator::adapt_to_epoch);
             return Ok(run_node(node, Host::real(), lifetime)?);
         }
     };

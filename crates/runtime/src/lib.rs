@@ -41,7 +41,7 @@ pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
 pub use file_system::{
     DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem,
 };
-pub use heavy_load::{report_epoch_size, set_heavy_load_handler};
+pub use heavy_load::{report_epoch_size, set_epoch_size_handler};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use host_load::{HostLoad, HostMeter, HostPage, HostTurn};
 pub use keyed_rate_limiter::KeyedRateLimiter;
