@@ -64,14 +64,14 @@ All nodes' cores, divided by the load generator's:
 | Position-independent | 12.8, 12.6, 12.3, 13.0, 12.5 | 12.6 | `--features pie` |
 | The same, with its code in 2 MiB pages | 12.4, 12.4, 12.0, 12.1, 11.8 | 12.1 | |
 | **A fixed address** | 11.7, 12.1, 11.8, 11.8, 11.9, 11.8 | 11.9 | The default |
-| Both | 11.4, 11.1, 11.6, 11.2, 11.3, 10.9 | 11.2 | `experiments/huge-code-pages` |
+| Both | 11.4, 11.1, 11.6, 11.2, 11.3, 10.9 | 11.2 | [Adopted later](small-epoch-tuning.md) |
 
 A sixth position-independent run met a stall, and gave 13.5. The likely cause of the gain is that processes with equal addresses share the branch predictor's
 entries; these machines have no counters to confirm it. Nothing is relocated either, which saves 0.7 MB in each process. The price is that the
 executable's code has a known address.
 
 The earlier attempt at huge pages probably never got them. Alignment alone maps them only if the page cache happens to hold large folios. `MADV_COLLAPSE`
-does so reliably. It is not adopted, because it needs a new `unsafe` call, and raises each process's RSS by about 12 MB, although not its PSS.
+does so reliably. It was not adopted then, because it needs a new `unsafe` call, and raises each process's RSS by about 12 MB, although not its PSS.
 
 ## No gain
 
