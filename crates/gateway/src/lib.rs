@@ -29,6 +29,7 @@ mod receipts;
 mod remote_batch;
 mod replica_reports;
 mod response_body;
+mod routes;
 mod search_budget;
 mod self_signed;
 mod server;

@@ -1,6 +1,5 @@
 //! The backend of a running node: all chains over the transport, or one replica in this process.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +7,10 @@ use buttonwood_messages::aggregator::{
     AggregatorError, AggregatorReply, AggregatorRequest, GetCheckpointStatus, GetNetworkStatus,
     NetworkStatus,
 };
-use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainService, ClientId, ClientRequest};
+use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ClientId, ClientRequest};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
-use buttonwood_transport::{GroupClient, RpcClient};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -26,6 +24,7 @@ use crate::backend::call_separately;
 use crate::chain_streams::report_stop;
 use crate::clients::qualify_client_id;
 use crate::remote_batch::run_remote_batch;
+use crate::routes::Routes;
 
 /// Leaves time for a reply that the chain sends at its own timeout.
 const SEQUENCER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_secs(1));
@@ -41,15 +40,14 @@ pub(crate) struct NodeBackend {
     /// The node's. A connection's task stays on the runtime of the call that opened it.
     runtime: Handle,
     local: Option<(ChainId, LocalCall)>,
-    /// Both maps are filled on first use, and bounded by the registry.
-    groups: Mutex<BTreeMap<ChainId, GroupClient<ChainService>>>,
-    replicas: Mutex<BTreeMap<NodeId, RpcClient<ChainService>>>,
+    routes: Mutex<Routes>,
 }
 
 impl NodeBackend {
     pub fn new_routed(context: NodeContext) -> Self {
         let runtime = Handle::current();
-        Self { context, runtime, local: None, groups: Mutex::default(), replicas: Mutex::default() }
+        let routes = Mutex::new(Routes::new(context.endpoint.clone()));
+        Self { context, runtime, local: None, routes }
     }
 
     pub fn new_local(context: NodeContext, chain: ChainId, call: LocalCall) -> Self {
@@ -70,17 +68,14 @@ impl NodeBackend {
         replica: Option<NodeId>,
         mut request: ClientRequest,
     ) -> impl Future<Output = Result<ChainReply, ApiError>> + use<> {
-        let endpoint = &self.context.endpoint;
         request.client = self.qualify_client(request.client);
         let call = match replica {
             Some(node) => {
-                let connect = || RpcClient::new(endpoint, node);
-                let client = self.replicas.lock().entry(node).or_insert_with(connect).clone();
+                let client = self.routes.lock().get_replica_client(node, Instant::now());
                 async move { client.call(&request, REPLICA_TIMEOUT).await }.left_future()
             }
             None => {
-                let connect = || GroupClient::new(endpoint, GroupId::Chain(chain));
-                let client = self.groups.lock().entry(chain).or_insert_with(connect).clone();
+                let client = self.routes.lock().get_group_client(chain, Instant::now());
                 async move { client.call(&request, SEQUENCER_TIMEOUT).await }.right_future()
             }
         };

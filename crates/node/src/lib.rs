@@ -15,7 +15,9 @@ use std::sync::Arc;
 pub use aggregator_client::{AggregatorCallError, AggregatorClient};
 pub use aggregator_forwarding::serve_forwarded_calls;
 pub use announcement::{FIRST_INCARNATION, start_announcements};
-use buttonwood_protocol::{ChainId, Genesis, Registry, RegistryError, RegistryVersion};
+use buttonwood_protocol::{
+    ChainId, Genesis, REPLICA_COUNT, Registry, RegistryError, RegistryVersion,
+};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
 pub use genesis_source::GenesisSource;
@@ -27,6 +29,11 @@ pub use membership_sync::{
 };
 pub use reachability::PoolProbe;
 pub use registry_cache::RegistryCache;
+
+/// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
+pub fn get_preferred_leader(chain: ChainId) -> u8 {
+    (chain.0 % u32::from(REPLICA_COUNT)) as u8
+}
 
 #[derive(Clone)]
 pub struct NodeContext {

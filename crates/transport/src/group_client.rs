@@ -82,6 +82,11 @@ impl<S: LeaderService> GroupClient<S> {
         }))
     }
 
+    /// Makes the next search for the leader start at replica `index`.
+    pub fn set_first_candidate(&self, index: u8) {
+        self.0.search.lock().set_next_index(index);
+    }
+
     /// Returns the index of the replica believed to lead. Only calls update it.
     pub fn find_leader_hint(&self) -> Option<u8> {
         *self.0.leader.borrow()

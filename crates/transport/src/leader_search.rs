@@ -66,6 +66,10 @@ impl LeaderSearch {
         self.next_index = leader.unwrap_or((index + 1) % REPLICA_COUNT);
     }
 
+    pub fn set_next_index(&mut self, index: u8) {
+        self.next_index = index % REPLICA_COUNT;
+    }
+
     /// Ends the round.
     pub fn record_success(&mut self) {
         self.is_tried.fill(true);

@@ -32,11 +32,14 @@ pub(crate) fn read_allocations(
     let sheet = Sheet::parse(&bytes, COLUMN_NAMES).map_err(refuse_file)?;
     let parser = EntryParser::new(&sheet, tokens, AmountUnit::BaseUnits, EntryOptions::default());
     let parser = parser.map_err(refuse_file)?;
-    let (mut rows, chain_count) = (sheet.iterate_rows().peekable(), chains.len());
-    while rows.peek().is_some() {
-        let batch = Vec::from_iter(rows.by_ref().take(BATCH_ROW_COUNT));
-        let results: Vec<_> =
-            batch.par_iter().map(|row| (row.number, parser.parse_row(row))).collect();
+    let (mut rows, chain_count) = (sheet.iterate_rows(), chains.len());
+    let mut read_batch = || Vec::from_iter(rows.by_ref().take(BATCH_ROW_COUNT));
+    let mut batch = read_batch();
+    while !batch.is_empty() {
+        let parse_rows = || batch.par_iter().map(|row| (row.number, parser.parse_row(row)));
+        let (next_batch, results) =
+            rayon::join(&mut read_batch, || parse_rows().collect::<Vec<_>>());
+        batch = next_batch;
         for (number, result) in results {
             let refuse_row = |cause: &str| {
                 ConfigError::new(InvalidValue, path, format!("row {number}: {cause}"))

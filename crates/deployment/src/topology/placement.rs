@@ -9,6 +9,7 @@ mod zone_loss;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use buttonwood_node::get_preferred_leader;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 
 pub(crate) use self::replanner::Replanner;
@@ -44,11 +45,6 @@ fn get_pool_cost(role: HostRole) -> f64 {
 fn get_replica(chain: ChainId, rank: u8) -> NodeId {
     let index = (get_preferred_leader(chain) + rank) % REPLICA_COUNT;
     NodeId::Replica { group: GroupId::Chain(chain), index }
-}
-
-/// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
-pub(crate) fn get_preferred_leader(chain: ChainId) -> u8 {
-    (chain.0 % u32::from(REPLICA_COUNT)) as u8
 }
 
 struct Placer<'a> {
