@@ -2,7 +2,7 @@
 
 ## Problem
 
-In 0.3.0 every process held the genesis, the registry and every node's record: about 1.4 kB for each chain, twice during its start. That is 66 GB for 4,000 chains. Each
+In 0.3.0 every process held the genesis, the registry and every node's record: 2.3 KiB for each chain. Each
 pull of the membership scanned all records at both ends, and a rotation of the operator's key sent all records to all nodes, which verified them on Raft's thread.
 
 ## Design
@@ -34,3 +34,17 @@ Every other change still goes to every node, and all pushes start within 2 s. Up
 | Map `genesis.bin` in every process, and read the registry from the mapping | It saves the last 48 bytes a chain. But operators copy bundles over running nodes, and a copy in place would change verified keys under the process, or end it with SIGBUS. |
 | A version number for records, in place of the 64 checksums | Records are valid without the aggregator, so nothing orders them. The checksums of a scope cost microseconds. |
 | Scopes for relayers and checkers | They must refuse every replaced replica. There are few of them. |
+
+## Measurement
+
+One replica, started alone from a deployment with a token for each chain and 17 hub nodes, 22 s after its start. Both builds ran at once, once. The new one was
+a debug build, whose stack and code add a constant 0.44 MiB, so compare the slopes.
+
+| Chains | 10 | 250 | 500 | 1,000 | 4,000 | For each chain |
+|---|---|---|---|---|---|---|
+| 0.3.0: anonymous PSS, KiB | 820 | 1,368 | 1,980 | 3,076 | 9,848 | 2.26 KiB |
+| Now | 1,264 | 1,304 | 1,340 | 1,400 | 1,876 | 0.15 KiB |
+| 0.3.0: CPU of the start, ms | 21 | 23 | 32 | 41 | 89 | 17 µs |
+| Now | 67 | 52 | 50 | 65 | 51 | Below the noise |
+
+At 4,000 chains, that part of the 12,000 replicas' memory falls from 103 GiB to 7. Two thirds of the rest are the listings of 4,000 tokens.
