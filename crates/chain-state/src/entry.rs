@@ -113,7 +113,7 @@ pub struct EpochEntry {
     pub registry_version: RegistryVersion,
     /// The certificates of the epochs that follow the parent's `stored_height`, in order.
     pub inclusions: Vec<CheckpointInclusion>,
-    /// For some sources, the position from which to ask for deliveries after this epoch.
+    /// Only releases up to 0.3.0 used it.
     pub delivery_cursors: Vec<(ChainId, Position)>,
     pub claims: Vec<CheckpointClaims>,
     pub operations: Vec<SignedOperation>,

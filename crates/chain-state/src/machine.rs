@@ -45,7 +45,6 @@ pub struct ChainMachine {
     prepared_epochs: Weak<PreparedEpochs>,
     token_authority: Address,
     genesis_chunks: Vec<RecordLocation>,
-    delivery_cursors: BTreeMap<ChainId, Position>,
     /// The epochs above `stored_height`, in order.
     unstored_epochs: VecDeque<Arc<Epoch>>,
     /// The operations and credits since the last flush. It affects only memory.
@@ -64,6 +63,7 @@ pub struct MachineSnapshot {
     frontier: Vec<Hash>,
     token_authority: Address,
     genesis_chunks: Vec<RecordLocation>,
+    /// Only releases up to 0.3.0 used it.
     delivery_cursors: BTreeMap<ChainId, Position>,
 }
 
@@ -84,7 +84,6 @@ impl ChainMachine {
             prepared_epochs: Weak::new(),
             token_authority: snapshot.token_authority,
             genesis_chunks: snapshot.genesis_chunks,
-            delivery_cursors: snapshot.delivery_cursors,
             policy: watch::Sender::new(Arc::new(
                 tables::POLICY.get(store, &()).unwrap_or_default(),
             )),
@@ -112,7 +111,6 @@ impl ChainMachine {
                 .chunks(GENESIS_CHUNK_BYTES)
                 .map(|chunk| store.append_record(chunk))
                 .collect(),
-            delivery_cursors: BTreeMap::new(),
             unstored_epochs: VecDeque::new(),
             policy: watch::Sender::default(),
             wallet_index: Arc::new(WalletIndex::load(store)),
@@ -142,10 +140,6 @@ impl ChainMachine {
 
     pub fn get_genesis_chunks(&self) -> &[RecordLocation] {
         &self.genesis_chunks
-    }
-
-    pub fn get_delivery_cursors(&self) -> &BTreeMap<ChainId, Position> {
-        &self.delivery_cursors
     }
 
     pub fn get_unstored_epochs(&self) -> &VecDeque<Arc<Epoch>> {
@@ -304,7 +298,7 @@ impl StateMachine for ChainMachine {
             frontier: self.state.get_frontier().to_vec(),
             token_authority: self.token_authority,
             genesis_chunks: self.genesis_chunks.clone(),
-            delivery_cursors: self.delivery_cursors.clone(),
+            delivery_cursors: BTreeMap::new(),
         };
         tables::SNAPSHOT.put(store, &(), &snapshot);
     }

@@ -1,7 +1,7 @@
 //! Replaces uncertified epochs by ones without the claims under forged checkpoints.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Hash, Height, Position, SignedCheckpoint};
+use buttonwood_protocol::{Hash, Height, SignedCheckpoint};
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
@@ -28,14 +28,7 @@ impl ChainMachine {
         self.rewind_to(store, parent_height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let claims = &mut epoch.record.witness.input.claims;
-            let forged = claims.extract_if(.., |claims| {
-                abandonment.forged_checkpoints.contains(&claims.checkpoint)
-            });
-            // A forged delivery may have moved its source's cursor past any unclaimed exit.
-            for claims in forged.flat_map(|claims| claims.sources) {
-                let first_gap = self.find_gap(store, claims.source.chain, Position(0));
-                self.lower_delivery_cursor(claims.source.chain, first_gap.start);
-            }
+            claims.retain(|claims| !abandonment.forged_checkpoints.contains(&claims.checkpoint));
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{
-    Certificate, ChainId, CheckpointClaims, CheckpointInclusion, EpochInput, Exit, Height,
-    LedgerBatch, Position, RegistryVersion, Witness, hash_operations,
+    Certificate, CheckpointClaims, CheckpointInclusion, EpochInput, Exit, Height, LedgerBatch,
+    RegistryVersion, Witness, hash_operations,
 };
 use buttonwood_runtime::{join_computations, report_epoch_size};
 use buttonwood_storage::{StorageError, Store};
@@ -26,7 +26,6 @@ const IS_VALID: &str = "a sequencer commits only valid epochs";
 /// What either form of entry gives.
 struct NextEpoch<'a> {
     inclusions: Vec<CheckpointInclusion>,
-    delivery_cursors: Vec<(ChainId, Position)>,
     ledger_changes: LedgerChanges,
     summary: OperationSummary,
     content: EpochContent<'a>,
@@ -79,7 +78,6 @@ impl ChainMachine {
         header.refusals.write_to(store);
         let next = NextEpoch {
             inclusions: header.inclusions,
-            delivery_cursors: header.delivery_cursors,
             ledger_changes: decoded.ledger_changes,
             summary: decoded.items.summary,
             content: EpochContent {
@@ -127,7 +125,6 @@ impl ChainMachine {
         let (operations, hashes) = (&entry.operations, hash_operations(&entry.operations));
         let next = NextEpoch {
             inclusions: entry.inclusions,
-            delivery_cursors: entry.delivery_cursors,
             ledger_changes: entry.ledger_changes,
             summary: OperationSummary::from_operations(operations, &hashes),
             content: EpochContent {
@@ -143,12 +140,11 @@ impl ChainMachine {
     }
 
     fn apply_epoch(&mut self, store: &mut Store, next: NextEpoch) -> Arc<Epoch> {
-        let NextEpoch { inclusions, delivery_cursors, ledger_changes, summary, content } = next;
+        let NextEpoch { inclusions, ledger_changes, summary, content } = next;
         let stored_height = Height(self.get_header().stored_height.0 + inclusions.len() as u64);
         for inclusion in inclusions {
             self.store_certificate(store, inclusion);
         }
-        self.delivery_cursors.extend(delivery_cursors);
 
         let sources = content.claims.iter().flat_map(|claims| &claims.sources);
         let item_count = summary.keys.len() + sources.map(|it| it.exits.len()).sum::<usize>();

@@ -3,9 +3,7 @@
 
 use std::sync::Arc;
 
-use buttonwood_protocol::{
-    ChainId, CheckpointInclusion, ClaimMode, EpochRecord, Gap, Height, Position, TokenOperation,
-};
+use buttonwood_protocol::{CheckpointInclusion, EpochRecord, Height, TokenOperation};
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
@@ -33,15 +31,6 @@ impl ChainMachine {
         }
         truncate_operations(store, height);
         Arc::make_mut(&mut self.wallet_index).truncate_epochs(store, self.state.get_header());
-        // A cursor that stayed above a source's last claim would skip that source's next exits.
-        for (source, cursor) in std::mem::take(&mut self.delivery_cursors) {
-            let open_gap = self.find_gap(store, source, Position(Gap::OPEN_END.0 - 1));
-            self.delivery_cursors.insert(source, cursor.min(open_gap.start));
-        }
-    }
-
-    pub(super) fn lower_delivery_cursor(&mut self, source: ChainId, position: Position) {
-        self.delivery_cursors.entry(source).and_modify(|cursor| *cursor = position.min(*cursor));
     }
 
     fn revert_epoch(&mut self, store: &mut Store) -> ReplayableEpoch {
@@ -72,12 +61,6 @@ impl ChainMachine {
         for run in split_claim_runs(&reverted.credits).rev() {
             let last = &run[run.len() - 1];
             tables::PACKED_CLAIM_RUNS.remove_row(store, last.source, last.position);
-        }
-        // New exits are claimed ahead of a backlog, so a reverted credit can precede the last claim.
-        for credit in &reverted.credits {
-            if credit.payment.claim_mode == ClaimMode::Automatic {
-                self.lower_delivery_cursor(credit.source, credit.position);
-            }
         }
         if let Some(exit) = reverted.exits.last() {
             tables::PACKED_EXIT_EPOCHS.remove_row(store, (), exit.position);
@@ -142,52 +125,8 @@ impl ChainMachine {
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_protocol::Witness;
-
     use super::*;
-    use crate::Abandonment;
     use crate::testing::TestChain;
-
-    const SOURCE: ChainId = ChainId(1);
-
-    /// Returns a chain at its genesis, and three epochs that claim ascending positions of `SOURCE`.
-    fn prepare_claims() -> (TestChain, [ReplayableEpoch; 3]) {
-        let (mut chain, mut epochs) = (TestChain::new(), Vec::new());
-        (0..3).for_each(|_| _ = chain.apply_epoch(3));
-        chain.machine.rewind_to(&mut chain.store, Height(0), |epoch| epochs.push(epoch));
-        let timestamp_ms = epochs[0].record.witness.input.timestamp_ms;
-        let take_epoch = |()| {
-            let mut record = epochs.pop().unwrap().record;
-            record.witness.input.timestamp_ms = timestamp_ms;
-            ReplayableEpoch { record, inclusions: Vec::new() }
-        };
-        (chain, [(); 3].map(take_epoch))
-    }
-
-    #[test]
-    fn rewinding_returns_the_cursor_to_a_backlog_below_the_last_claim() {
-        let (mut chain, [backlog, _, latest]) = prepare_claims();
-        let TestChain { machine, store, form, .. } = &mut chain;
-        let cursor = machine.replay_epoch(store, latest, *form).executed.credits[2].position.next();
-        let expected = machine.replay_epoch(store, backlog, *form).executed.credits[0].position;
-        machine.delivery_cursors.insert(SOURCE, cursor);
-        machine.rewind_to(store, Height(1), drop);
-        assert_eq!(machine.delivery_cursors[&SOURCE], expected);
-    }
-
-    #[test]
-    fn abandonment_returns_the_cursor_to_the_backlog_that_a_forged_delivery_skipped() {
-        let (mut chain, [backlog, latest, forged]) = prepare_claims();
-        let TestChain { machine, store, form, .. } = &mut chain;
-        machine.replay_epoch(store, latest, *form);
-        let forged = machine.replay_epoch(store, forged, *form);
-        machine.delivery_cursors.insert(SOURCE, forged.executed.credits[2].position.next());
-        let checkpoint = decode_value::<Witness>(&forged.witness).input.claims[0].checkpoint;
-        let (header_hash, forged_checkpoints) = (machine.header_hash, vec![checkpoint]);
-        machine.abandon_epochs(store, &Abandonment { header_hash, forged_checkpoints });
-        let unclaimed = backlog.record.witness.input.claims[0].sources[0].exits[0].position;
-        assert!(machine.delivery_cursors[&SOURCE] <= unclaimed);
-    }
 
     #[test]
     fn rewinding_restores_every_row_and_replaying_every_header() {
