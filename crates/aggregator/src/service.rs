@@ -274,7 +274,9 @@ impl Aggregator {
     }
 
     pub fn check_role(&self) -> Result<(), AggregatorError> {
-        match *self.role.borrow() {
+        // The ping borrows the role again, which deadlocks if a writer waits for this borrow.
+        let role = self.role.borrow().clone();
+        match role {
             Role::Leader { .. } => Ok(()),
             Role::Follower { leader } => {
                 self.replica.request_leader_ping();
