@@ -19,10 +19,10 @@ FLOOD_SECONDS = 6
 FLOOD_OPERATIONS_PER_SECOND = 14  # of each source, with 1,000 outputs each
 BATCH_OPTIONS = [
     {},
+    {"timeoutMs": 2},
     {"encodedOnly": True},
     {"groupReceipts": True},
     *[{"groupReceipts": True, "shareProofs": True}] * 2,
-    {"timeoutMs": 2},
 ]
 WAIT_TIMEOUTS_MS = [3, 50, 500, 5000, 5000]
 
