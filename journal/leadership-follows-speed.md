@@ -34,6 +34,19 @@ In the model, all ten leaders leave a slow host within 10 s. In the simulation a
 
 No rule of voting has changed: a move is openraft's leadership transfer, and the naming only chooses who campaigns first. So the model check is unchanged.
 
+## On real processes
+
+Four hosts of one core each ran 16 chains at 100 transfers/s, with a debug build. Eight processes began to spin on one host after 5 s. Compilers shared the cores and the hypervisor took 40 to 60% of them, so only the counts mean
+anything. Every check passed.
+
+| Run | Delay of that host; of the others | Its leaders: before, 9 s later, 30 s later | Changes of leader |
+|---|---|---|---|
+| No spinners, and all hosts saturated | 4.5 to 6.7 ms; 3.4 to 6.9 ms | 5, 5, 5 | 0 |
+| Spinners | 7.3 ms; 1.6 to 1.8 ms | 5, 3, 1 | 5 |
+| Spinners, another seed | 5.2 ms; 1.6 to 2.4 ms | Not recorded | 5 |
+
+They left more slowly than in the model. The likely cause is that the other hosts, with their steal, were only just twice as fast. No latency has been measured on a quiet machine or on separate hosts.
+
 ## Elections without a fault
 
 A follower's ping timeout grew with its own wait for a CPU, but not with its leader's, so a healthy follower deposed a starved leader after 250 ms. It now takes the larger of both hosts' factors, and counts steal above 15%. The
@@ -49,3 +62,13 @@ cap is still the election timeout, so a pause of over 1.6 s starts an election w
 
 A successor that lacks only uncommitted entries now campaigns without them after 0.5 s, and a winner watches its appends from its election on. The watches also run side by side, so a probe no longer delays that of the appends. Four of four runs then
 passed, with a longest gap of 3.4 to 4.3 s, on a debug build and a busy machine.
+
+## What is not built
+
+| Part | State |
+|---|---|
+| One table of peer health in place of the detectors | The table in `transport/src/endpoint/peer_health.rs` only feeds a sequencer's symptoms. The follower's detector, each connection's pings and the checkers' hedges remain, so a silent host is still found once for each group. They carry the tested limits of 400 to 800 ms, and each judges its own connection, which a link that loses large packets needs. |
+| Callers exclude slow pool members | A sequencer uses its own host's checker, so that load leaves with it. A slow gateway or relayer keeps its callers until it times out. |
+| Catch-up yields to live work | Not built. A returning host's catch-up only keeps its leaders from returning. The plan: while either host is congested, the leader sends a follower that no commit waits for 1.5 times the entries that the group commits. A quiet group's whole backlog fits in its first request, so that needs a random start too. |
+| The busiest go first in a mass restart | Not built. Most of a start is before the replica opens its log, so the supervisor must order it. |
+| Flushes bound the replay time | They still bound only its bytes. A bound on the time spent applying costs compaction, and should be measured once applying is cheaper. |

@@ -25,3 +25,12 @@ idle network. They now make one call, whose receipt must meet the deadline.
 
 The aggregator's leader still probes every second. It cannot tell a lost caller from an idle one, and its three pings do not grow with the network. Before it hands over for the gateways, one peer must now pass three times
 in a row, a second apart, while the leader keeps failing. Gateways that run in bursts more than 2 s apart, as in H10's test, cannot cause that. Two rounds that either peer could win only made it unlikely.
+
+## A mistake
+
+Counting redirects made `request_leader_ping` read the replica's role. The aggregator called it while it held that role's read lock, so with a change of role in between, a follower hung for good. The simulation has one thread and cannot
+show that. The benchmark's `read_slowly` fault did.
+
+## Not measured
+
+The storm was not reproduced with the change: 1,500 chains need the whole machine.

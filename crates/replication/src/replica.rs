@@ -113,6 +113,8 @@ impl<M: StateMachine> Replica<M> {
 
     /// To be called when a client is redirected, which may have come because the leader is silent. A
     /// follower then pings its leader, unless it has just heard from it, and tells it of callers that keep coming back.
+    ///
+    /// It reads the role, so a caller that holds a borrow of [`Self::watch_role`] can deadlock.
     pub fn request_leader_ping(&self) {
         self.handle.context.leader_contact.request_ping();
         report_redirect(&self.handle.context);
