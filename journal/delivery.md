@@ -1,5 +1,7 @@
 # Delivery of automatic claims
 
+[Pushed delivery](pushed-delivery.md) has replaced this design.
+
 ## Problem
 
 300 chains form 89,700 pairs, and at peak nearly every bundle holds one exit. Delivery must not cost a
