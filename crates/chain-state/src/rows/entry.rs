@@ -2,8 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, CheckpointInclusion, Height, OperationHashes, Position, TokenId,
-    TokenSupply,
+    Address, Amount, ChainId, CheckpointInclusion, Height, OperationHashes, TokenId, TokenSupply,
 };
 use foldhash::{HashMap, HashMapExt};
 
@@ -32,7 +31,6 @@ pub struct EntryHeader {
     /// The Unix time of the seal, if a recovery needs it beside the epoch's timestamp.
     pub sealed_at_ms: Option<u64>,
     pub inclusions: Vec<CheckpointInclusion>,
-    pub delivery_cursors: Vec<(ChainId, Position)>,
     pub refusals: RefusalChanges,
     supplies: Vec<(u32, TokenSupply)>,
     tables: Vec<TableShape>,
@@ -124,7 +122,6 @@ pub fn encode_entry(
         skips_block,
         sealed_at_ms,
         inclusions: entry.inclusions,
-        delivery_cursors: entry.delivery_cursors,
         refusals,
         supplies: entry.ledger_changes.supplies.clone(),
         tables: tables.into_shapes(),

@@ -4,7 +4,7 @@ use buttonwood_merkle::hash_parts;
 use buttonwood_messages::ErrorCode;
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimBundle, ClaimMode, Height, Operation, Output, Position,
+    Action, Address, Amount, ChainId, ClaimBundle, ClaimMode, Height, Operation, Output,
     SignedOperation, TokenId, TokenOperation, TransferId, Withdrawal, hash_operations,
 };
 use bytes::Bytes;
@@ -132,7 +132,6 @@ impl TestChain {
         let operations = self.draw_operations(generator, count);
         let mut sealed =
             SealedEpoch { run: RunId(seed), ..self.seal_epoch(bundles, operations, skips_block) };
-        sealed.entry.delivery_cursors.push((ChainId(1), Position(seed)));
         let (key, code) =
             ((derive_wallet(1), generator.draw_transfer_id()), ErrorCode::InsufficientBalance);
         sealed.refusals.recorded.push(Refusal { key, valid_until_ms: seed, code });
