@@ -10,9 +10,11 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_transport::Service;
 use parking_lot::Mutex;
 
-const TOTAL_BYTES: usize = ChainService::MAX_IN_FLIGHT_BYTES / 5 * 4;
-/// A call's task and future.
-const CALL_OVERHEAD_BYTES: usize = 2 << 10;
+/// A request takes about this many times its encoding, once it is decoded, verified and has receipts.
+const MEMORY_PER_REQUEST_BYTE: usize = 4;
+const TOTAL_BYTES: usize = ChainService::MAX_IN_FLIGHT_BYTES / 5 * 4 * MEMORY_PER_REQUEST_BYTE;
+/// A call's future, its job and its reply.
+const CALL_OVERHEAD_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct CallBudget(Mutex<Usage>);
@@ -38,7 +40,8 @@ impl CallBudget {
         client: ClientId,
         request_bytes: usize,
     ) -> Result<CallCharge<'_>, ApiError> {
-        let (mut usage, bytes) = (self.0.lock(), request_bytes + CALL_OVERHEAD_BYTES);
+        let (mut usage, bytes) =
+            (self.0.lock(), MEMORY_PER_REQUEST_BYTE * request_bytes + CALL_OVERHEAD_BYTES);
         let client_bytes = usage.client_bytes.get(&client).unwrap_or(&0) + bytes;
         if client_bytes > TOTAL_BYTES - usage.total_bytes {
             let message = "this client has too many bytes of calls waiting at the chain";
@@ -70,7 +73,12 @@ mod tests {
     fn each_flooding_client_takes_half_of_what_is_free_and_returns_it() {
         let budget = CallBudget::default();
         let fill_budget = |client| {
-            let charge = || budget.charge_call(ClientId(client), (1 << 20) - CALL_OVERHEAD_BYTES);
+            let charge = || {
+                budget.charge_call(
+                    ClientId(client),
+                    (1 << 20) - CALL_OVERHEAD_BYTES / MEMORY_PER_REQUEST_BYTE,
+                )
+            };
             Vec::from_iter(std::iter::from_fn(|| charge().ok()))
         };
         assert_eq!([1, 2, 3].map(fill_budget).map(|charges| charges.len()), [64, 32, 16]);

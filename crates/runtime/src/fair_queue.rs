@@ -113,6 +113,10 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         self.queues.get(key).map_or(0, |queue| queue.queued_cost)
     }
 
+    pub fn get_key_count(&self) -> usize {
+        self.queues.len()
+    }
+
     pub fn get_total_cost(&self) -> u64 {
         self.queued_cost
     }

@@ -6,6 +6,7 @@
 
 mod backoff;
 mod blocking_drop;
+mod call_gate;
 mod deferred_input;
 mod distance;
 mod fair_queue;
@@ -35,6 +36,7 @@ mod write_ring;
 
 pub use backoff::{Backoff, add_jitter};
 pub use blocking_drop::BlockingDrop;
+pub use call_gate::{CallClass, CallGate};
 pub use deferred_input::{defer_input, sleep_while_input_is_deferred};
 pub use fair_queue::{FairQueue, FairQueueLimits};
 pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};

@@ -2,6 +2,8 @@
 
 use std::os::fd::AsRawFd;
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
@@ -10,7 +12,7 @@ use super::cpu_counters::{CpuCounters, CpuEstimator};
 use super::delay::DelayEstimator;
 use super::page::PAGE_BYTES;
 use super::run_queue::sample_thread_if_due;
-use super::{HostLoad, HostPage, SAMPLE_INTERVAL};
+use super::{HostLoad, HostPage, SAMPLE_INTERVAL, compute_decay};
 
 /// The path of the supervisor's descriptor of the page, below `/proc`.
 const VARIABLE: &str = "BUTTONWOOD_HOST_PAGE";
@@ -71,25 +73,54 @@ fn open_shared_page(path: &std::ffi::OsStr) -> io::Result<HostPage> {
     HostPage::map_file(&file)
 }
 
+static PAGE: LazyLock<Arc<HostPage>> = LazyLock::new(|| {
+    if let Some(path) = env::var_os(VARIABLE) {
+        match open_shared_page(&path) {
+            Ok(page) => return Arc::new(page),
+            Err(error) => {
+                tracing::warn!(%error, ?path, "cannot read the supervisor's measure of the host");
+            }
+        }
+    }
+    start_measuring(HostPage::create_private()).unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot start the thread that measures the host");
+        Arc::new(HostPage::create_private())
+    })
+});
+
 /// Returns the supervisor's page. A process without one starts to measure the host at the first call.
 /// The calling thread adds its own waits.
 pub(crate) fn get_process_page() -> &'static Arc<HostPage> {
-    static PAGE: LazyLock<Arc<HostPage>> = LazyLock::new(|| {
-        if let Some(path) = env::var_os(VARIABLE) {
-            match open_shared_page(&path) {
-                Ok(page) => return Arc::new(page),
-                Err(error) => {
-                    tracing::warn!(%error, ?path, "cannot read the supervisor's measure of the host");
-                }
-            }
-        }
-        start_measuring(HostPage::create_private()).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot start the thread that measures the host");
-            Arc::new(HostPage::create_private())
-        })
-    });
     sample_thread_if_due(&PAGE);
+    report_cpu_time();
     &PAGE
+}
+
+/// Adds this process's CPU time to its page, if it has one, at most once in [`SAMPLE_INTERVAL`]. Nodes call
+/// this as they work, because the meter would have to read a file for each of thousands of them.
+pub(crate) fn report_cpu_time() {
+    static REPORTED_AT_US: AtomicU64 = AtomicU64::new(0);
+    static REPORTED_CPU_TIME_US: AtomicU64 = AtomicU64::new(0);
+    let Some(page) = LazyLock::get(&PAGE) else { return };
+    let now_us = page.get_time_us();
+    if now_us.abs_diff(REPORTED_AT_US.load(Relaxed)) >= SAMPLE_INTERVAL.as_micros() as u64 {
+        REPORTED_AT_US.store(now_us, Relaxed);
+        let time_us = read_cpu_clock_us();
+        page.add_node_cpu_time(
+            time_us.saturating_sub(REPORTED_CPU_TIME_US.fetch_max(time_us, Relaxed)),
+        );
+    }
+}
+
+/// Unlike `read_process_cpu_time`, this is one system call, and exact.
+fn read_cpu_clock_us() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the write. After a failure it stays zero.
+    #[allow(unsafe_code)]
+    unsafe {
+        libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time)
+    };
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
 }
 
 fn start_measuring(page: HostPage) -> io::Result<Arc<HostPage>> {
@@ -103,6 +134,7 @@ fn run_meter(page: &Weak<HostPage>) {
     let ([mut timers, mut waits], mut cpu) =
         (<[DelayEstimator; 2]>::default(), CpuEstimator::default());
     let (started_at, mut sampled_at) = (Instant::now(), Instant::now());
+    let mut node_cores = 0.0;
     cpu.add_sample(CpuCounters::read(), Duration::ZERO);
     loop {
         let due_time = Instant::now() + TIMER_INTERVAL;
@@ -120,9 +152,11 @@ fn run_meter(page: &Weak<HostPage>) {
             waits.finish_sample(elapsed);
             cpu.add_sample(CpuCounters::read(), elapsed);
             page.decay_sync_times(elapsed);
+            let sample_cores = page.take_node_cpu_time().div_duration_f32(elapsed);
+            node_cores = sample_cores + (node_cores - sample_cores) * compute_decay(elapsed) as f32;
             let cpu_delay = timers.get_mean_delay().max(waits.get_mean_delay());
             page.publish_load(
-                HostLoad { cpu_delay, ..cpu.get_load() },
+                HostLoad { cpu_delay, node_cores, ..cpu.get_load() },
                 timers.get_factor().max(waits.get_factor()),
             );
         }
@@ -146,6 +180,15 @@ mod tests {
             thread::sleep(SAMPLE_INTERVAL / 5);
         }
         assert!(page.get_load().cpu_delay > Duration::ZERO);
+    }
+
+    #[test]
+    fn process_that_reads_its_page_reports_its_cpu_time() {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while get_process_page().get_load().node_cores == 0.0 {
+            assert!(Instant::now() < deadline, "the meter has published no node_cores");
+            thread::sleep(SAMPLE_INTERVAL / 5);
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ pub(crate) use cpu_counters::read_process_cpu_time;
 #[cfg(feature = "simulation")]
 pub(crate) use delay::compute_congestion_factor;
 pub use meter::HostMeter;
-pub(crate) use meter::get_process_page;
+pub(crate) use meter::{get_process_page, report_cpu_time};
 pub use page::{HostPage, HostTurn};
 
 /// How often the measure is updated.
@@ -35,6 +35,8 @@ pub struct HostLoad {
     pub cores: f32,
     /// Those that were idle or ran programs of a lower priority, less the expected steal.
     pub spare_cores: f32,
+    /// Those that the nodes which share this measure have used, as far as they have reported it.
+    pub node_cores: f32,
     /// Of the CPU time that the host asked its hypervisor for.
     pub stolen_fraction: f32,
     /// Of the periods of the cgroup's quota.

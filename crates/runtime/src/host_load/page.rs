@@ -35,6 +35,7 @@ struct Fields {
     cpu_delay_s: AtomicU64,
     cores: AtomicU64,
     spare_cores: AtomicU64,
+    node_cores: AtomicU64,
     stolen_fraction: AtomicU64,
     throttled_fraction: AtomicU64,
     /// Weighted sums, to which the replicas add.
@@ -43,6 +44,8 @@ struct Fields {
     /// The nodes' waits for a CPU since the meter's last sample.
     wait_time_us: AtomicU64,
     wakeup_count: AtomicU64,
+    /// What the nodes have used since the meter last took it.
+    node_cpu_time_us: AtomicU64,
     next_turn_times_us: [AtomicU64; TURN_KIND_COUNT],
 }
 
@@ -90,6 +93,7 @@ impl HostPage {
             sync_time: Duration::from_micros(sync_time_us / sync_weight).min(MAX_SYNC_TIME),
             cores: load_number(&fields.cores) as f32,
             spare_cores: load_number(&fields.spare_cores) as f32,
+            node_cores: load_number(&fields.node_cores) as f32,
             stolen_fraction: load_number(&fields.stolen_fraction) as f32,
             throttled_fraction: load_number(&fields.throttled_fraction) as f32,
         }
@@ -108,6 +112,7 @@ impl HostPage {
             (&fields.cpu_delay_s, load.cpu_delay.as_secs_f64()),
             (&fields.cores, load.cores.into()),
             (&fields.spare_cores, load.spare_cores.into()),
+            (&fields.node_cores, load.node_cores.into()),
             (&fields.stolen_fraction, load.stolen_fraction.into()),
             (&fields.throttled_fraction, load.throttled_fraction.into()),
         ] {
@@ -142,6 +147,18 @@ impl HostPage {
                 field.fetch_sub((field.load(Relaxed) as f64 * (1.0 - decay)) as u64, Relaxed);
             }
         }
+    }
+
+    pub(super) fn add_node_cpu_time(&self, time_us: u64) {
+        self.get_fields().node_cpu_time_us.fetch_add(time_us, Relaxed);
+    }
+
+    pub(super) fn take_node_cpu_time(&self) -> Duration {
+        Duration::from_micros(self.get_fields().node_cpu_time_us.swap(0, Relaxed))
+    }
+
+    pub(super) fn get_time_us(&self) -> u64 {
+        self.get_fields().time_us.load(Relaxed)
     }
 
     pub(crate) fn set_time(&self, time: Duration) {

@@ -1,4 +1,7 @@
-//! The bounded queues of unverified jobs: one for each client and one for each source chain.
+//! The queues of unverified jobs: one for each client and one for each source chain.
+//!
+//! Deliveries finish transfers that requests would only start, so they go first, up to a share. Their
+//! sources' credit bounds them. Requests are bounded by the time that they would wait.
 
 use std::time::Duration;
 
@@ -9,6 +12,7 @@ use buttonwood_protocol::ChainId;
 use buttonwood_runtime::{FairQueue, FairQueueLimits};
 use tokio::time::Instant;
 
+use super::service_rate::ServiceRate;
 use crate::sequencer::job::{ClaimJob, Job, PendingReply};
 
 /// The cost that one core verifies at a time: large enough for batch verification to pay.
@@ -17,10 +21,13 @@ pub const CHUNK_COST: u64 = 512;
 /// and small ones would limit the chain to a few thousand operations for each such wait.
 const MAX_CHUNK_COST: u64 = 4 * CHUNK_COST;
 const BACKLOG_CHUNK_COUNT: u64 = 8;
-/// A client may queue what the chain has taken from all clients in this time, so a fast chain absorbs
-/// a burst, and a slow one refuses early. All clients together may queue twice that.
-const QUEUE_DURATION: Duration = Duration::from_secs(1);
-/// The limits of a chain that has taken less. The call budget bounds the memory of larger ones.
+/// While both wait, deliveries get this much cost for each unit that requests get.
+const DELIVERY_WEIGHT: i64 = 3;
+/// A standing queue holds the requests that the chain takes in this time.
+const QUEUE_DURATION: Duration = Duration::from_millis(750);
+/// A queue that the chain has left behind for less time is a burst, whose service rate is not known yet.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
+/// The limits of a burst, and the least hard limits. The call budget bounds the memory of larger ones.
 const REQUEST_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 32_768, total_cost: 65_536, quantum: 64 };
 /// Each source's two credit windows bound the total.
@@ -31,39 +38,53 @@ pub struct Intake {
     chain: ChainId,
     requests: FairQueue<ClientId, Job>,
     deliveries: FairQueue<ChainId, Job>,
-    /// The cost taken from `requests` in the current `QUEUE_DURATION`, and in the previous one.
-    taken_costs: [u64; 2],
-    window_end: Instant,
+    request_rate: ServiceRate,
+    /// When the later stages first had no room for a request, unless they have since caught up.
+    blocked_since: Option<Instant>,
+    /// A request is next while this is positive.
+    request_deficit: i64,
 }
 
 impl Intake {
     pub fn new(chain: ChainId, now: Instant) -> Self {
+        // It is used only while the queue stands, and the queue's empty time is no spare capacity.
+        let mut request_rate = ServiceRate::default();
+        request_rate.set_busy(true, now);
         Self {
             chain,
             requests: FairQueue::new(REQUEST_LIMITS),
             deliveries: FairQueue::new(DELIVERY_LIMITS),
-            taken_costs: [0; 2],
-            window_end: now,
+            request_rate,
+            blocked_since: None,
+            request_deficit: 0,
         }
     }
 
-    /// Returns a refusal if the client's queue is full.
+    /// Returns a refusal if `job` would wait too long. A queue below its limit admits a job of any
+    /// size, and a full one still admits a client within an equal share of the limit.
     pub fn push_request(
         &mut self,
         client: ClientId,
         job: Job,
         now: Instant,
     ) -> Option<PendingReply> {
-        if now >= self.window_end {
-            let is_consecutive = now < self.window_end + QUEUE_DURATION;
-            self.taken_costs = [0, if is_consecutive { self.taken_costs[0] } else { 0 }];
-            self.window_end = now + QUEUE_DURATION;
-        }
-        let limit = self.taken_costs.into_iter().fold(REQUEST_LIMITS.per_key_cost, u64::max);
-        self.requests.set_cost_limits(limit, 2 * limit);
-        let job = self.requests.push(client, job.get_cost(), job).err()?;
-        let message = format!("this client has filled its queue at chain {}", self.chain);
-        Some(job.into_refusal(ApiError::new(ErrorCode::Overloaded, message)))
+        let (cost, limit) = (job.get_cost(), self.request_rate.compute_work(QUEUE_DURATION).max(1));
+        let (own_cost, queued_cost) =
+            (self.requests.get_key_cost(&client), self.requests.get_total_cost());
+        let client_count = self.requests.get_key_count() as u64 + u64::from(own_cost == 0);
+        let is_standing = self.blocked_since.is_some_and(|time| now - time >= MAX_BURST_DURATION);
+        let has_room =
+            !is_standing || queued_cost < limit || own_cost + cost <= limit / client_count;
+        let hard_limit = limit.clamp(REQUEST_LIMITS.per_key_cost, u64::MAX / 2);
+        self.requests.set_cost_limits(hard_limit, 2 * hard_limit);
+        let result = if has_room { self.requests.push(client, cost, job) } else { Err(job) };
+        let job = result.err()?;
+        let message = format!(
+            "chain {} has {queued_cost} items queued, {own_cost} of this client",
+            self.chain
+        );
+        let error = ApiError::from_overload(message, QUEUE_DURATION);
+        Some(job.into_refusal(ApiError { is_chain_overloaded: true, ..error }))
     }
 
     /// Returns a refusal if the source's queue is full.
@@ -82,60 +103,45 @@ impl Intake {
         self.requests.get_total_cost().max(self.deliveries.get_total_cost()) >= CHUNK_COST
     }
 
-    /// Takes up to a chunk's cost from the sources, and as much from the clients.
-    pub fn take_chunk(&mut self) -> Vec<Job> {
-        let mut chunk = Vec::new();
-        move_jobs(&mut self.deliveries, &mut chunk);
-        self.taken_costs[0] += move_jobs(&mut self.requests, &mut chunk);
-        chunk
+    /// Takes in whether the later stages have no room for another chunk.
+    pub fn set_blocked(&mut self, is_blocked: bool, now: Instant) {
+        self.blocked_since =
+            (is_blocked && !self.requests.is_empty()).then(|| self.blocked_since.unwrap_or(now));
     }
-}
 
-/// Returns the cost that it has moved.
-fn move_jobs<K: Ord + Clone>(queue: &mut FairQueue<K, Job>, chunk: &mut Vec<Job>) -> u64 {
-    let max_cost = (queue.get_total_cost() / BACKLOG_CHUNK_COUNT).clamp(CHUNK_COST, MAX_CHUNK_COST);
-    let mut cost = 0;
-    while cost < max_cost
-        && let Some((_, job)) = queue.pop()
-    {
-        if !job.is_abandoned() {
-            cost += job.get_cost();
-            chunk.push(job);
+    /// Takes jobs until they have a chunk's cost or `max_cost`, and returns them with their cost.
+    pub fn take_chunk(&mut self, max_cost: u64, now: Instant) -> (Vec<Job>, u64) {
+        let queued_cost = self.requests.get_total_cost() + self.deliveries.get_total_cost();
+        let class_count = 1 + u64::from(!self.requests.is_empty() && !self.deliveries.is_empty());
+        let chunk_cost =
+            (queued_cost / BACKLOG_CHUNK_COUNT).clamp(class_count * CHUNK_COST, MAX_CHUNK_COST);
+        let (mut chunk, mut cost, request_cost) = (Vec::new(), 0, self.requests.get_total_cost());
+        while cost < chunk_cost.min(max_cost)
+            && let Some(job) = self.pop_job()
+        {
+            if !job.is_abandoned() {
+                cost += job.get_cost();
+                chunk.push(job);
+            }
         }
+        self.request_rate.add_sample(request_cost - self.requests.get_total_cost(), now);
+        (chunk, cost)
     }
-    cost
+
+    fn pop_job(&mut self) -> Option<Job> {
+        if self.requests.is_empty() || self.deliveries.is_empty() {
+            self.request_deficit = 0;
+            let delivery = self.deliveries.pop().map(|(_, job)| job);
+            return delivery.or_else(|| self.requests.pop().map(|(_, job)| job));
+        }
+        let (job, weight) = match self.request_deficit > 0 {
+            true => (self.requests.pop()?.1, -DELIVERY_WEIGHT),
+            false => (self.deliveries.pop()?.1, 1),
+        };
+        self.request_deficit += weight * job.get_cost() as i64;
+        Some(job)
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use buttonwood_protocol::testing::{TOKEN, derive_key};
-    use buttonwood_protocol::{Action, Address, Amount, NetworkId, Operation, TransferId};
-
-    use super::*;
-    use crate::sequencer::OperationJob;
-
-    #[test]
-    fn client_queue_holds_what_the_chain_has_recently_taken() {
-        let action =
-            Action::Transfer { recipient: Address([0; 20]), token: TOKEN, amount: Amount(1) };
-        let operation = Operation {
-            chain: ChainId(0),
-            transfer_id: TransferId([0; 16]),
-            valid_until_ms: 0,
-            action,
-        };
-        let signed = operation.sign(NetworkId([0; 32]), &derive_key("wallet", 0));
-        let start = Instant::now();
-        let mut intake = Intake::new(ChainId(0), start);
-        let mut fill_and_drain = |elapsed_ms| {
-            let (client, now) = (ClientId(1), start + Duration::from_millis(elapsed_ms));
-            let receivers = Vec::from_iter(std::iter::from_fn(|| {
-                let (job, receiver) = OperationJob::new(client, vec![signed.clone(); 1_024], now);
-                intake.push_request(client, Job::Operations(job), now).is_none().then_some(receiver)
-            }));
-            while !intake.take_chunk().is_empty() {}
-            receivers.len()
-        };
-        assert_eq!([0, 1, 2, 1_500, 4_000].map(&mut fill_and_drain), [32, 32, 64, 128, 32]);
-    }
-}
+mod tests;

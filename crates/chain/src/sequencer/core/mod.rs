@@ -3,32 +3,35 @@
 //!
 //! Jobs collect in the [`intake`] until they fill a chunk or the [`schedule`] closes their batch.
 //! Chunks are verified in parallel, and executed in order into the draft. Sealed epochs and their
-//! replies wait in the [`pipeline`]. A step is always short: each longer computation is an action,
+//! replies wait in the [`pipeline`]. The [`work_limit`] keeps a backlog in the intake. A step is always short: each longer computation is an action,
 //! whose result returns as an event.
 //!
 //! There is no event for a failure. If an epoch does not commit, the core is dropped with every
 //! pending reply, and its successor starts from the committed state.
 
+mod host_delay;
 mod intake;
-mod overload;
 mod pipeline;
 mod schedule;
+mod service_rate;
 #[cfg(test)]
 mod tests;
+mod work_limit;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{Certificate, ExitSummary, Position};
+use buttonwood_protocol::Certificate;
+use buttonwood_runtime::HostLoad;
 use tokio::time::Instant;
 
 use self::intake::Intake;
 pub use self::pipeline::MAX_UNCERTIFIED_EPOCHS;
 use self::pipeline::Pipeline;
 use self::schedule::Schedule;
+use self::work_limit::WorkLimit;
 use super::execution::{ExecutionResult, ExecutionTask, Executor, estimate_job_bytes};
 use super::job::{ClaimJob, Job, PendingReply, VerifiedJob};
 use super::proposal::Proposal;
@@ -42,7 +45,11 @@ const MAX_CONCURRENT_CHUNKS: usize = 6;
 /// No chunk is started while this much waits for the draft, so a backlog stays in the fair queues.
 /// It exceeds a full epoch, so that one execution task, which waits for the applier once, fills one.
 const MAX_VERIFIED_BYTES: usize = 6 << 20;
-/// Under overload, an epoch of this size joins no block of history. That saves each replica a second
+/// What a unit of an unverified job's cost counts toward the work limit: a withdrawal with one output.
+const BYTES_PER_COST: usize = 350;
+/// A smaller chunk would gain little from batch verification.
+const MIN_CHUNK_COST: usize = 64;
+/// On a saturated host, an epoch of this size joins no block of history. That saves each replica a second
 /// execution. A smaller epoch would take much more space alone.
 const MIN_UNCOMPACTED_EPOCH_BYTES: usize = 8 << 10;
 
@@ -58,11 +65,8 @@ pub enum Event {
     /// In any order.
     Verified(ChunkNumber, VerifiedChunk),
     Executed(ExecutionResult),
-    /// The oldest uncommitted proposal is committed and applied. The core's thread has recently waited
-    /// `wakeup_delay` for a CPU after each wake-up.
-    Committed {
-        wakeup_delay: Duration,
-    },
+    /// The oldest uncommitted proposal is committed and applied, and the host has this load.
+    Committed(HostLoad),
     /// The oldest uncertified epochs have these certificates, which left this much quota.
     Certified(Vec<Arc<Certificate>>, QuotaLevel),
 }
@@ -90,14 +94,19 @@ enum ClosedBatch {
 
 pub struct Core {
     intake: Intake,
-    /// The chunks from `first_chunk` on. `None` is one that is being verified, as the first always is.
-    chunks: VecDeque<Option<Vec<VerifiedJob>>>,
+    /// The chunks from `first_chunk` on, with their estimated bytes. `None` is one that is being
+    /// verified, as the first always is.
+    chunks: VecDeque<(usize, Option<Vec<VerifiedJob>>)>,
     first_chunk: ChunkNumber,
     /// With the bytes that each may add to the draft, whose sum is `verified_bytes`.
     verified: VecDeque<(usize, VerifiedJob)>,
     verified_bytes: usize,
     /// `None` while a task holds it.
     executor: Option<Box<Executor>>,
+    /// With the jobs of the unfinished execution task.
+    draft_bytes: usize,
+    max_epoch_bytes: usize,
+    work_limit: WorkLimit,
     closed_batch: Option<ClosedBatch>,
     /// Whether the draft only waits for room in the pipeline.
     is_seal_due: bool,
@@ -123,6 +132,9 @@ impl Core {
             verified: VecDeque::new(),
             verified_bytes: 0,
             executor: Some(Box::new(executor)),
+            draft_bytes: 0,
+            max_epoch_bytes: settings.max_epoch_bytes,
+            work_limit: WorkLimit::new(),
             closed_batch: None,
             is_seal_due: false,
             pipeline: Pipeline::new(run, certification),
@@ -138,11 +150,8 @@ impl Core {
     /// Returns the deadline of a quiet chain's open batch while nothing else is under way. Until then,
     /// further jobs would only be queued.
     pub fn get_idle_end(&self) -> Option<Instant> {
-        let is_idle = self.schedule.is_quiet()
-            && !self.intake.is_empty()
-            && self.chunks.is_empty()
-            && self.executor.is_some()
-            && self.pipeline.get_depth().uncertified_count == 0;
+        let is_idle =
+            self.schedule.is_quiet() && !self.intake.is_empty() && !self.has_work_in_flight();
         self.get_close_time().filter(|_| is_idle)
     }
 
@@ -157,15 +166,17 @@ impl Core {
             self.schedule.open_batch(now);
         }
         let is_closing = !is_job && self.get_close_time().is_some_and(|time| time <= now);
-        while let Some(chunk) = self.take_chunk(is_closing) {
+        while let Some((chunk, cost)) = self.take_chunk(is_closing, now) {
             actions.push(Action::Verify(self.get_next_chunk(), chunk));
-            self.chunks.push_back(None);
+            self.chunks.push_back((cost as usize * BYTES_PER_COST, None));
         }
+        self.intake.set_blocked(self.compute_free_bytes() == 0, now);
         if is_closing {
             self.schedule.close_batch(now);
             self.closed_batch = Some(ClosedBatch::Verifying { end: self.get_next_chunk() });
         }
         actions.extend(self.start_execution(now).map(Action::Execute));
+        self.work_limit.set_busy(self.has_work_in_flight(), now);
         if let Some(time) = self.get_close_time()
             && self.timer.replace(time) != Some(time)
         {
@@ -190,14 +201,10 @@ impl Core {
                 Vec::new()
             }
             Event::Verified(number, VerifiedChunk { jobs, refusals }) => {
-                for job in &jobs {
-                    let Job::Claims(ClaimJob { bundle, .. }) = job else { continue };
-                    let ExitSummary { chain, first_position, exit_count, .. } = bundle.source;
-                    let end = Position(first_position.0.saturating_add(exit_count.into()));
-                    self.schedule.overload.record_exit_end(chain, end, now);
-                }
-                self.chunks[(number.0 - self.first_chunk.0) as usize] = Some(jobs);
-                while let Some(Some(jobs)) = self.chunks.pop_front_if(|chunk| chunk.is_some()) {
+                self.chunks[(number.0 - self.first_chunk.0) as usize].1 = Some(jobs);
+                while let Some((_, Some(jobs))) =
+                    self.chunks.pop_front_if(|chunk| chunk.1.is_some())
+                {
                     self.first_chunk.0 += 1;
                     self.insert_verified(self.verified.len(), jobs);
                 }
@@ -205,6 +212,7 @@ impl Core {
             }
             Event::Executed(ExecutionResult { executor, remainder, replies }) => {
                 self.insert_verified(0, remainder);
+                self.draft_bytes = self.max_epoch_bytes - executor.get_free_bytes();
                 if self.closed_batch.take_if(|batch| *batch == ClosedBatch::Executing).is_some() {
                     self.schedule.set_draft_status(executor.get_draft_status());
                     self.is_seal_due |= self.schedule.get_seal_time() <= now;
@@ -215,8 +223,8 @@ impl Core {
                 let hold_reply = |(height, reply)| self.pipeline.hold_reply(height, reply);
                 replies.into_iter().filter_map(hold_reply).collect()
             }
-            Event::Committed { wakeup_delay } => {
-                self.schedule.overload.update_delay(wakeup_delay, now);
+            Event::Committed(load) => {
+                self.schedule.host_delay.update_delay(load, now);
                 self.pipeline.record_commit()
             }
             Event::Certified(certificates, quota) => {
@@ -225,6 +233,13 @@ impl Core {
                     let epoch = self.pipeline.record_certificate(&certificate, quota);
                     if let Some(sealed_at) = epoch.sealed_at {
                         self.schedule.record_latency(now - sealed_at, epoch.byte_count, now);
+                        let has_spare_cpu = self.schedule.host_delay.has_spare_cpu();
+                        self.work_limit.record_epoch(
+                            epoch.byte_count,
+                            now - sealed_at,
+                            has_spare_cpu,
+                            now,
+                        );
                     }
                     replies.extend(epoch.replies);
                 }
@@ -257,11 +272,33 @@ impl Core {
         deadline.into_iter().chain(seal_time).min().filter(|_| self.closed_batch.is_none())
     }
 
-    fn take_chunk(&mut self, is_closing: bool) -> Option<Vec<Job>> {
-        let has_room =
-            self.chunks.len() < MAX_CONCURRENT_CHUNKS && self.verified_bytes < MAX_VERIFIED_BYTES;
+    fn has_work_in_flight(&self) -> bool {
+        !self.chunks.is_empty()
+            || self.executor.is_none()
+            || self.pipeline.get_depth().uncertified_count > 0
+    }
+
+    /// Returns how much the stages behind the intake can take. The draft counts only behind another
+    /// epoch, so that the limit never leaves a chain idle until its next seal.
+    fn compute_free_bytes(&self) -> usize {
+        if self.chunks.len() >= MAX_CONCURRENT_CHUNKS || self.verified_bytes >= MAX_VERIFIED_BYTES {
+            return 0;
+        }
+        let chunk_bytes: usize = self.chunks.iter().map(|(byte_count, _)| byte_count).sum();
+        let epoch_bytes = match self.pipeline.get_depth().uncertified_count {
+            0 => 0,
+            _ => self.pipeline.get_byte_count() + self.draft_bytes,
+        };
+        self.work_limit
+            .get_max_bytes()
+            .saturating_sub(chunk_bytes + self.verified_bytes + epoch_bytes)
+    }
+
+    fn take_chunk(&mut self, is_closing: bool, now: Instant) -> Option<(Vec<Job>, u64)> {
         let is_due = self.intake.has_full_chunk() || is_closing && !self.intake.is_empty();
-        (has_room && is_due).then(|| self.intake.take_chunk())
+        let free_bytes = if is_due { self.compute_free_bytes() } else { 0 };
+        let max_cost = (free_bytes / BYTES_PER_COST).max(MIN_CHUNK_COST) as u64;
+        (free_bytes > 0).then(|| self.intake.take_chunk(max_cost, now))
     }
 
     fn start_execution(&mut self, now: Instant) -> Option<ExecutionTask> {
@@ -280,6 +317,7 @@ impl Core {
             jobs.push_back(job);
         }
         self.verified_bytes -= task_bytes;
+        self.draft_bytes += task_bytes;
         Some(ExecutionTask::new(executor, jobs, self.pipeline.get_quota_use(), now))
     }
 
@@ -289,10 +327,10 @@ impl Core {
         if !(self.is_seal_due || is_full) || !self.pipeline.has_room(is_full) {
             return None;
         }
-        self.is_seal_due = false;
+        (self.is_seal_due, self.draft_bytes) = (false, 0);
         self.schedule.record_seal(now);
         let draft = executor.seal_draft(self.pipeline.get_certified_timestamp_ms(), now);
-        let skips_block = self.schedule.overload.is_overloaded()
+        let skips_block = self.schedule.is_host_saturated()
             && draft.content.byte_count >= MIN_UNCOMPACTED_EPOCH_BYTES;
         Some(Box::new(self.pipeline.add_epoch(draft, skips_block, now)))
     }

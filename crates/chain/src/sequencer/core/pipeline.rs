@@ -82,6 +82,11 @@ impl Pipeline {
         }
     }
 
+    /// Of the uncertified epochs that this sequencer has sealed.
+    pub fn get_byte_count(&self) -> usize {
+        self.epochs.iter().map(|epoch| epoch.byte_count).sum()
+    }
+
     pub fn has_room(&self, is_draft_full: bool) -> bool {
         let PipelineDepth { uncommitted_count, uncertified_count } = self.get_depth();
         let limit =

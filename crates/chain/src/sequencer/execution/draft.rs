@@ -27,6 +27,9 @@ const MAX_MAP_UPDATES: usize = 3_300;
 /// is about to stop. A backlog has less credit in flight.
 const MAX_HELD_CREDIT: u64 = CREDIT_WINDOW / 2;
 const MAX_HELD_BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 10;
+/// The most exits, and the most credits. A subscription never splits an epoch, and these fit the 4 MiB
+/// that a gRPC client accepts by default.
+const MAX_EPOCH_TRANSFERS: usize = 13_000;
 
 // Upper bounds on what an item adds to an epoch's record, apart from pruned maps. With its ledger
 // changes, an entry is at most half as large again.
@@ -86,6 +89,7 @@ pub struct Draft {
     max_timestamp_ms: u64,
     destinations: HashSet<ChainId>,
     token_operation_count: usize,
+    credit_count: usize,
     checkpoints: BTreeMap<u64, Checkpoint>,
     /// By source, the credit of the deliveries whose replies wait for this draft.
     held_credits: BTreeMap<ChainId, u64>,
@@ -103,6 +107,7 @@ impl Draft {
             max_timestamp_ms: u64::MAX,
             destinations: HashSet::default(),
             token_operation_count: 0,
+            credit_count: 0,
             checkpoints: BTreeMap::new(),
             held_credits: BTreeMap::new(),
         }
@@ -120,6 +125,7 @@ impl Draft {
         let map_updates = claim_runs.len() + inflows.len() + self.destinations.len();
         self.content.byte_count + byte_count <= self.max_bytes
             && map_updates + map_update_count <= MAX_MAP_UPDATES
+            && self.content.exit_count as usize + MAX_WITHDRAWAL_OUTPUTS <= MAX_EPOCH_TRANSFERS
             && self.checkpoints.len() < MAX_EPOCH_CHECKPOINTS
             && self.token_operation_count < MAX_EPOCH_TOKEN_OPERATIONS
     }
@@ -128,6 +134,7 @@ impl Draft {
         let checkpoint = bundle.inclusion.get_checkpoint();
         // Only a restored aggregator, or a stolen key, signs two checkpoints with one sequence.
         self.checkpoints.get(&checkpoint.sequence).is_none_or(|held| held == checkpoint)
+            && self.credit_count + bundle.exits.len() <= MAX_EPOCH_TRANSFERS
             && self.has_room(estimate_bundle_bytes(bundle), 2 * bundle.exits.len())
     }
 
@@ -174,6 +181,7 @@ impl Draft {
         let checkpoint = bundle.inclusion.get_checkpoint();
         self.checkpoints.insert(checkpoint.sequence, *checkpoint);
         self.content.byte_count += estimate_bundle_bytes(&bundle);
+        self.credit_count += bundle.exits.len();
         self.content.bundles.push(bundle);
     }
 }

@@ -9,7 +9,7 @@
 //! | `sleep MS` | The clock advances to that time, and no timer expires |
 //! | `verify CHUNK`, `execute` | That computation ends |
 //! | `close` | The timer expires, and the computations that it starts end |
-//! | `apply`, `commit [US]` | The oldest proposal is applied; and then the core is told, with that wake-up delay |
+//! | `apply`, `commit [SPARE]` | The oldest proposal is applied; and then the core is told, on a host with that many of 32 cores spare |
 //! | `certify [QUOTA]` | The oldest uncertified epoch gets its certificate |
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,10 +21,10 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
 use buttonwood_protocol::{
     self as protocol, Address, Amount, Certificate, ChainId, ClaimBundle, ClaimMode, EpochHeader,
-    Operation, Output, Position, TokenOperation, TransferId,
+    Operation, Output, TokenOperation, TransferId,
 };
 use buttonwood_replication::StateMachine;
-use buttonwood_runtime::LocalTime;
+use buttonwood_runtime::{HostLoad, LocalTime};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -34,7 +34,6 @@ use tokio::time::Instant;
 use crate::ChainSettings;
 use crate::certification::Certification;
 use crate::sequencer::confirmed_time::ConfirmedTime;
-use crate::sequencer::core::overload::OverloadEstimate;
 use crate::sequencer::core::{Action, ChunkNumber, Core, Event};
 use crate::sequencer::execution::{AppliedView, ExecutionTask, Executor, Rules};
 use crate::sequencer::job::{ClaimJob, ClaimOrigin, Job, OperationJob};
@@ -198,18 +197,6 @@ impl Driver {
         follower_header.is_some()
     }
 
-    pub fn get_overload_estimate(&mut self) -> &mut OverloadEstimate {
-        &mut self.run.core.schedule.overload
-    }
-
-    /// Has the core learn that ten other chains have certified 10,000 exits a second each.
-    pub fn record_busy_sources(&mut self) {
-        let (end, now) = (Position(10 * self.get_time_ms() as u64), self.now);
-        for source in (10..20).map(ChainId) {
-            self.get_overload_estimate().record_exit_end(source, end, now);
-        }
-    }
-
     pub fn get_time_ms(&self) -> u128 {
         (self.now - self.started_at).as_millis()
     }
@@ -261,11 +248,12 @@ impl Driver {
                 self.run.unreported_count += 1;
                 return Vec::new();
             }
-            ("commit", wakeup_delay_us) => {
+            ("commit", spare_cores) => {
                 assert!(self.run.unreported_count > 0 || self.apply_proposal());
                 self.run.unreported_count = self.run.unreported_count.saturating_sub(1);
-                let wakeup_delay_us = wakeup_delay_us.first().map_or(0, |it| *it as u64);
-                Event::Committed { wakeup_delay: Duration::from_micros(wakeup_delay_us) }
+                let spare_cores = spare_cores.first().map_or(32.0, |it| *it as f32);
+                let (cores, node_cores) = (32.0, 32.0 - spare_cores);
+                Event::Committed(HostLoad { cores, spare_cores, node_cores, ..HostLoad::default() })
             }
             ("certify", quota) => {
                 let header = self.headers[self.certificates.len() + 1].clone();

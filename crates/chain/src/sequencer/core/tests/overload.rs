@@ -1,19 +1,18 @@
-//! A sequencer of a busy network, whose thread waits for a CPU or does not.
+//! A sequencer on a saturated host, and one with more work than it can finish.
 
-use buttonwood_protocol::{ChainId, Height, Position};
+use buttonwood_protocol::{ChainId, Height};
 
 use super::driver::Driver;
 use super::start_driver;
 use crate::state::EpochSource;
 
 /// Each second, certifies an epoch with the next of `operation_counts`.
-fn run_epochs(operation_counts: &[u64], wakeup_delay_us: u64) -> Driver {
+fn run_epochs(operation_counts: &[u64], spare_cores: u64) -> Driver {
     let mut driver = start_driver();
     for (start_ms, operation_count) in (0..).step_by(1_000).zip(operation_counts) {
         driver.run_command(&format!("at {start_ms}"));
-        driver.record_busy_sources();
         let commands =
-            format!("pay {start_ms} 1 {operation_count}; close; commit {wakeup_delay_us}; certify");
+            format!("pay {start_ms} 1 {operation_count}; close; commit {spare_cores}; certify");
         commands.split("; ").for_each(|command| drop(driver.run_command(command)));
     }
     driver
@@ -21,8 +20,8 @@ fn run_epochs(operation_counts: &[u64], wakeup_delay_us: u64) -> Driver {
 
 #[test]
 fn only_an_overloaded_sequencer_has_all_replicas_archive_its_larger_epochs_alone() {
-    for (wakeup_delay_us, expected_heights) in [(0, vec![]), (1_000, vec![4, 6])] {
-        let mut driver = run_epochs(&[100, 100, 100, 1, 100, 1], wakeup_delay_us);
+    for (spare_cores, expected_heights) in [(4, vec![]), (0, vec![4, 6])] {
+        let mut driver = run_epochs(&[100, 100, 100, 1, 100, 1], spare_cores);
         assert!(driver.chain.list_rows() == driver.follower.list_rows());
         let view = driver.follower.store.get_view();
         let archived_heights = (1..=6).filter(|height| {
@@ -35,8 +34,8 @@ fn only_an_overloaded_sequencer_has_all_replicas_archive_its_larger_epochs_alone
 
 #[test]
 fn overloaded_sequencer_has_longer_batches_and_sleeps_through_larger_ones() {
-    let compute_sleeps_ms = |wakeup_delay_us| {
-        let mut driver = run_epochs(&[1; 5], wakeup_delay_us);
+    let compute_sleeps_ms = |spare_cores| {
+        let mut driver = run_epochs(&[1; 3], spare_cores);
         ["pay 10000 1", "pay 10001 1 100"].map(|command| {
             driver.run_command(command);
             driver
@@ -44,16 +43,31 @@ fn overloaded_sequencer_has_longer_batches_and_sleeps_through_larger_ones() {
                 .map(|end_ms| (end_ms - driver.get_time_ms()).next_multiple_of(10))
         })
     };
-    assert_eq!(compute_sleeps_ms(0), [Some(30), None]);
-    assert_eq!(compute_sleeps_ms(1_000), [Some(430); 2]);
+    assert_eq!(compute_sleeps_ms(4), [Some(30), None]);
+    assert_eq!(compute_sleeps_ms(0), [Some(820), Some(530)]);
+}
+
+/// Certifies an epoch of 1,000 withdrawals in `latency_ms`, and returns how many of 20 more such calls
+/// then leave the intake before the next certificate.
+fn count_calls_in_flight(latency_ms: u64) -> (Driver, usize) {
+    let mut driver = start_driver();
+    let commands =
+        format!("pay 0 1 1000; verify 0; execute; close; sleep {latency_ms}; commit; certify");
+    commands.split("; ").for_each(|command| drop(driver.run_command(command)));
+    let actions = (1..=20).flat_map(|call| driver.run_command(&format!("pay {call}000 1 1000")));
+    let count = actions.filter(|action| action.starts_with("verify")).count();
+    (driver, count)
 }
 
 #[test]
-fn verified_bundle_shows_the_end_of_its_source_epoch() {
-    let mut driver = start_driver();
-    driver.run_command("deliver 1");
-    assert!(driver.get_overload_estimate().exit_ends.is_empty());
-    driver.run_command("close");
-    // Positions start at 7, and each of chain 1's epochs has one exit.
-    assert_eq!(driver.get_overload_estimate().exit_ends[&ChainId(1)].0, Position(9));
+fn backlog_of_a_slow_chain_stays_in_the_intake_where_a_delivery_overtakes_it() {
+    assert_eq!(count_calls_in_flight(40).1, 6);
+    let (mut driver, count) = count_calls_in_flight(2_000);
+    assert_eq!(count, 1);
+    let transcript = "
+        deliver 0
+        verify 1   -> execute 1 jobs
+        execute    -> verify 2
+        verify 2   -> execute 2 jobs";
+    driver.check_transcript(false, transcript);
 }

@@ -1,0 +1,133 @@
+//! Bounds the work between the intake and the certificate by the time that it takes.
+//!
+//! Everything behind the intake is served in order, so only a backlog that stays in the intake can be
+//! prioritized or refused. Work is counted in the bytes that it adds to an epoch. See `journal/overload-bounds-in-time.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::service_rate::ServiceRate;
+
+/// The work in flight takes this much longer than the fastest epoch.
+const TARGET_DURATION: Duration = Duration::from_secs(1);
+/// Bounds the fastest epoch's latency, which a sequencer that starts under overload overestimates.
+const MAX_BASE_LATENCY: Duration = Duration::from_secs(1);
+/// On a host with spare CPU, a lasting latency up to this is taken for a slow disk or hub. Less work would
+/// not shorten that, so the limit would otherwise fall to its minimum.
+const MAX_LASTING_LATENCY: Duration = Duration::from_secs(2);
+/// A latency is lasting if no epoch of one to two such windows was faster.
+const LATENCY_WINDOW: Duration = Duration::from_secs(1);
+/// With less queueing, the measured rate shows the offered load rather than the capacity.
+const MIN_SATURATED_QUEUEING: Duration = Duration::from_millis(250);
+/// One short epoch among long ones does not show spare capacity.
+const SATURATION_DURATION: Duration = Duration::from_secs(5);
+/// The least limit without such queueing, so that an idle chain takes a burst at once.
+const MIN_UNSATURATED_BYTES: usize = 2 << 20;
+/// About 190 withdrawals. A smaller epoch would be mostly its fixed cost.
+const MIN_BYTES: usize = 64 << 10;
+
+pub struct WorkLimit {
+    rate: ServiceRate,
+    base_latency: Duration,
+    /// Of the current and of the previous window.
+    min_latencies: [Duration; 2],
+    window_end: Option<Instant>,
+    saturated_at: Option<Instant>,
+    max_bytes: usize,
+}
+
+impl WorkLimit {
+    pub fn new() -> Self {
+        let rate = ServiceRate::default();
+        Self {
+            rate,
+            base_latency: MAX_BASE_LATENCY,
+            min_latencies: [Duration::ZERO; 2],
+            window_end: None,
+            saturated_at: None,
+            max_bytes: MIN_UNSATURATED_BYTES,
+        }
+    }
+
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_bytes
+    }
+
+    /// A draft that only waits for its seal is not busy.
+    pub fn set_busy(&mut self, is_busy: bool, now: Instant) {
+        self.rate.set_busy(is_busy, now);
+    }
+
+    /// Takes in an epoch of `byte_count` bytes that was certified `latency` after its seal.
+    pub fn record_epoch(
+        &mut self,
+        byte_count: usize,
+        latency: Duration,
+        has_spare_cpu: bool,
+        now: Instant,
+    ) {
+        // It also covers the stages before the seal.
+        let busy_time = self.rate.add_sample(byte_count as u64, now);
+        self.base_latency = self.base_latency.min(latency);
+        if latency.max(busy_time) - self.base_latency >= MIN_SATURATED_QUEUEING {
+            self.saturated_at = Some(now);
+        }
+        let is_saturated = self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION);
+        if self.window_end.is_none_or(|end| end <= now) {
+            (self.min_latencies, self.window_end) =
+                ([latency, self.min_latencies[0]], Some(now + LATENCY_WINDOW));
+        }
+        self.min_latencies[0] = self.min_latencies[0].min(latency);
+        let fixed_latency = match has_spare_cpu {
+            true => self.min_latencies.into_iter().fold(MAX_LASTING_LATENCY, Duration::min),
+            false => self.base_latency,
+        };
+        let measured_bytes = self.rate.compute_work(TARGET_DURATION + fixed_latency) as usize;
+        self.max_bytes =
+            measured_bytes.max(if is_saturated { MIN_BYTES } else { MIN_UNSATURATED_BYTES });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends `epoch_count` epochs of the limit's size, one at a time. Returns the last one's latency.
+    fn run_epochs(base_latency_ms: u64, bytes_per_second: f64, epoch_count: usize) -> Duration {
+        let (mut limit, mut now) = (WorkLimit::new(), Instant::now());
+        let mut latency = Duration::ZERO;
+        limit.set_busy(true, now);
+        for index in 0..=epoch_count {
+            let byte_count = if index == 0 { 0 } else { limit.get_max_bytes() };
+            latency = Duration::from_millis(base_latency_ms)
+                + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+            now += latency;
+            limit.record_epoch(byte_count, latency, false, now);
+        }
+        latency
+    }
+
+    #[test]
+    fn work_takes_about_a_second_at_any_capacity_and_distance() {
+        for base_latency_ms in [5, 300, 900] {
+            for bytes_per_second in [1e5, 1e6, 1e8] {
+                let latency = run_epochs(base_latency_ms, bytes_per_second, 20);
+                let work_ms = latency.as_millis() as u64 - base_latency_ms;
+                assert!((950..=1_050).contains(&work_ms), "{work_ms} ms at {bytes_per_second}");
+            }
+        }
+    }
+
+    #[test]
+    fn hub_that_becomes_slow_does_not_shrink_the_limit_of_a_host_with_spare_cpu() {
+        let (mut limit, mut now) = (WorkLimit::new(), Instant::now());
+        limit.set_busy(true, now);
+        for latency_ms in [10; 100].into_iter().chain([2_000; 10]) {
+            let latency = Duration::from_millis(latency_ms);
+            now += latency;
+            limit.record_epoch(limit.get_max_bytes().min(4 << 20), latency, true, now);
+            assert!(limit.get_max_bytes() >= 2 << 20, "{} bytes", limit.get_max_bytes());
+        }
+    }
+}
