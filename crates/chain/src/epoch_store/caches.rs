@@ -8,7 +8,7 @@ use std::time::Duration;
 use buttonwood_delivery::CertifiedExits;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::Height;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, SetOnce};
 use tokio::time::Instant;
 
 use crate::EpochCache;
@@ -27,7 +27,26 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(3);
 
 /// The consecutive epochs of one source.
 pub type LoadedEpochs = Arc<[LoadedEpoch]>;
-type Load = OnceCell<LoadedEpochs>;
+type Heights = (Height, Height);
+
+/// A load that is under way. It waits in the queue of each client that needs it, so that no client waits
+/// for another's backlog. The first turn serves all of them.
+pub struct Load {
+    pub epochs: Arc<SetOnce<LoadedEpochs>>,
+    /// Lets one call of the client at a time queue the load.
+    pub client_turn: Arc<OnceCell<()>>,
+}
+
+fn join_entry<K: Ord, T: Default>(entries: &mut BTreeMap<K, Weak<T>>, key: K) -> Arc<T> {
+    entries.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+        if entries.len().is_power_of_two() {
+            entries.retain(|_, entry| entry.strong_count() > 0);
+        }
+        let entry = Arc::default();
+        entries.insert(key, Arc::downgrade(&entry));
+        entry
+    })
+}
 
 pub fn find_epoch(epochs: &[LoadedEpoch], height: Height) -> Option<&LoadedEpoch> {
     epochs.get(
@@ -43,9 +62,9 @@ pub struct Caches {
     old_read_at: Instant,
     pub deliveries: EpochCache<CertifiedExits>,
     /// The loads that are under way. After a failover, thousands of retries need the same few
-    /// epochs, more than a cache holds. Clients do not share a load, because it waits in the queue
-    /// of the client that started it.
-    pending_loads: BTreeMap<(ClientId, (Height, Height)), Weak<Load>>,
+    /// epochs, more than a cache holds.
+    pending_loads: BTreeMap<Heights, Weak<SetOnce<LoadedEpochs>>>,
+    client_turns: BTreeMap<(ClientId, Heights), Weak<OnceCell<()>>>,
 }
 
 impl Caches {
@@ -58,6 +77,7 @@ impl Caches {
             old_read_at: Instant::now(),
             deliveries: EpochCache::new(MAX_CACHED_EXITS, |exits| exits.log.get_exits().len()),
             pending_loads: BTreeMap::new(),
+            client_turns: BTreeMap::new(),
         }
     }
 
@@ -75,6 +95,10 @@ impl Caches {
         self.old.insert_epoch(first_height, epochs);
     }
 
+    pub fn has_recent_epoch(&mut self, height: Height) -> bool {
+        self.recent.get_epoch(height).is_some()
+    }
+
     pub fn get_epoch(&mut self, height: Height) -> Option<LoadedEpoch> {
         self.recent.get_epoch(height).or_else(|| {
             let epochs = self.old.find_epoch(|_, epochs| find_epoch(epochs, height).is_some())?;
@@ -83,15 +107,11 @@ impl Caches {
         })
     }
 
-    pub fn join_load(&mut self, client: ClientId, heights: RangeInclusive<Height>) -> Arc<Load> {
-        let (loads, key) = (&mut self.pending_loads, (client, heights.into_inner()));
-        loads.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if loads.len().is_power_of_two() {
-                loads.retain(|_, load| load.strong_count() > 0);
-            }
-            let load = Arc::default();
-            loads.insert(key, Arc::downgrade(&load));
-            load
-        })
+    pub fn join_load(&mut self, client: ClientId, heights: RangeInclusive<Height>) -> Load {
+        let heights = heights.into_inner();
+        Load {
+            epochs: join_entry(&mut self.pending_loads, heights),
+            client_turn: join_entry(&mut self.client_turns, (client, heights)),
+        }
     }
 }

@@ -32,7 +32,7 @@ impl EpochStore {
         gap: Gap,
     ) -> Result<Option<CertifiedExits>, ApiError> {
         // Each destination reads as a client of its own.
-        let client = ClientId(destination.0.into());
+        let client = super::queue::get_delivery_client(destination);
         let Some(height) = self.find_delivery_height(client, destination, gap).await? else {
             return Ok(None);
         };

@@ -175,6 +175,18 @@ impl EpochStore {
         acquire_permit(bulk_reads, client).await
     }
 
+    /// [`Self::acquire_page_permit`], unless the epoch at `height` is in memory.
+    pub async fn acquire_old_page_permit(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<Option<FairLockGuard>, ApiError> {
+        if height > self.get_certified_height() || self.caches.lock().has_recent_epoch(height) {
+            return Ok(None);
+        }
+        Box::pin(self.acquire_page_permit(client, height)).await.map(Some)
+    }
+
     /// Returns the certified epoch at `height`, and those after it that are stored with it. They have
     /// no retirement proofs. It prefetches the next ones from the object store.
     pub async fn read_records(
@@ -287,13 +299,23 @@ impl EpochStore {
             }
             caches.join_load(client, source.get_heights())
         };
-        let epochs = load.get_or_try_init(|| async {
-            let load = |source: EpochSource| source.load_epochs().map_err(report_read_failure);
-            let epochs = Arc::<[_]>::from(self.read_source(client, cost, source, load).await?);
-            self.caches.lock().add_old_epochs(first_height, epochs.clone());
-            Ok::<_, ApiError>(epochs)
-        });
-        let (epoch, certificate) = find_epoch(epochs.await?, height).expect("it was located there");
+        let shared = load.epochs.clone();
+        let read = move |source: EpochSource| {
+            if !shared.initialized() {
+                _ = shared.set(source.load_epochs().map_err(report_read_failure)?.into());
+            }
+            Ok(())
+        };
+        let own_turn =
+            load.client_turn.get_or_try_init(|| self.read_source(client, cost, source, read));
+        tokio::select! {
+            biased;
+            _ = load.epochs.wait() => {}
+            result = own_turn => { result?; }
+        }
+        let epochs = load.epochs.get().expect("a finished turn has loaded them");
+        self.caches.lock().add_old_epochs(first_height, epochs.clone());
+        let (epoch, certificate) = find_epoch(epochs, height).expect("it was located there");
         Ok((OpenEpoch::Loaded(epoch.clone()), certificate.clone()))
     }
 

@@ -1,7 +1,8 @@
 //! [`ReadQueue`]: runs clients' reads on snapshots, off Raft's thread, and fairly by their cost.
 //!
-//! Short and long reads have a lane each, so a look-up never waits for the rebuild of an epoch. A
-//! lane runs one batch at a time: all reads together use two threads, and take the state's lock only
+//! Short and long reads have a lane each, so a look-up never waits for the rebuild of an epoch. Long
+//! reads for delivery have a third, so that no client delays a destination's catch-up. A
+//! lane runs one batch at a time: all reads together use three threads, and take the state's lock only
 //! to capture a snapshot.
 
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::ChainId;
 use buttonwood_runtime::{FairQueue, FairQueueLimits, Host};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -17,10 +19,18 @@ use tokio::time::Instant;
 
 /// The most that a read in the short lane costs, and the cost at which a batch is full.
 const BATCH_COST: Duration = Duration::from_millis(1);
-const MAX_EXTRA_BATCH_COST: Duration = Duration::from_millis(100);
+const MAX_BATCH_COST: Duration = Duration::from_millis(100);
 /// In microseconds.
 const LANE_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 5_000_000, total_cost: 10_000_000, quantum: 200 };
+
+/// An IPv6 prefix that the IETF reserves, so no client has it.
+const DELIVERY_CLIENT_PREFIX: u64 = 0xfe00 << 48;
+
+/// Returns the client as which the exits of `destination` are read.
+pub fn get_delivery_client(destination: ChainId) -> ClientId {
+    ClientId(DELIVERY_CLIENT_PREFIX | u64::from(destination.0))
+}
 
 /// It gets a snapshot if its `Read` needs one.
 type ReadFunction<S> = Box<dyn FnOnce(Option<&Arc<S>>) + Send>;
@@ -37,7 +47,8 @@ struct Lane<S> {
 }
 
 pub struct ReadQueue<S> {
-    lanes: [Arc<Lane<S>>; 2],
+    /// For short reads, clients' long reads and delivery's long reads.
+    lanes: [Arc<Lane<S>>; 3],
     _workers: JoinSet<()>,
 }
 
@@ -47,7 +58,7 @@ impl<S: Send + Sync + 'static> ReadQueue<S> {
         capture_snapshot: impl Fn() -> F + Clone + Send + 'static,
     ) -> Self {
         let mut workers = JoinSet::new();
-        let lanes = [(); 2].map(|()| {
+        let lanes = [(); 3].map(|()| {
             let reads = Mutex::new(FairQueue::new(LANE_LIMITS));
             let lane = Arc::new(Lane { reads, has_reads: Notify::new() });
             workers.spawn(lane.clone().run_batches(host.clone(), capture_snapshot.clone()));
@@ -90,7 +101,8 @@ impl<S: Send + Sync + 'static> ReadQueue<S> {
                 _ = sender.send(read(snapshot));
             }
         });
-        let lane = &self.lanes[usize::from(cost > BATCH_COST)];
+        let is_delivery = client.0 >> u32::BITS << u32::BITS == DELIVERY_CLIENT_PREFIX;
+        let lane = &self.lanes[if cost <= BATCH_COST { 0 } else { 1 + usize::from(is_delivery) }];
         // A refused read is dropped, which fails the receiver.
         _ = lane.reads.lock().push(
             client,
@@ -109,27 +121,27 @@ impl<S: Send + Sync + 'static> Lane<S> {
         host: Host,
         capture_snapshot: impl Fn() -> F,
     ) {
-        let mut lock_wait = Duration::ZERO;
+        let mut wait_time = Duration::ZERO;
         loop {
-            let mut batch = self.take_batch(BATCH_COST);
+            // A busy chain holds its lock for a whole epoch, and on a busy host each change of thread
+            // waits for a CPU. The batch grows with the last wait, so that waiting takes at most half
+            // of the lane's time.
+            let batch = self.take_batch(wait_time.clamp(BATCH_COST, MAX_BATCH_COST));
             if batch.is_empty() {
                 self.has_reads.notified().await;
                 continue;
             }
-            let mut snapshot = None;
+            let (started_at, mut snapshot) = (Instant::now(), None);
             if batch.iter().any(|read| read.needs_snapshot) {
-                // A busy chain holds its lock for a whole epoch. The batch grows with the last wait,
-                // so that waiting takes at most half of the lane's time.
-                batch.extend(
-                    self.take_batch(lock_wait.min(MAX_EXTRA_BATCH_COST).saturating_sub(BATCH_COST)),
-                );
-                let requested_at = Instant::now();
                 snapshot = Some(Arc::new(capture_snapshot().await));
-                lock_wait = requested_at.elapsed();
             }
-            let run_batch =
-                move || batch.into_iter().for_each(|read| (read.run)(snapshot.as_ref()));
-            host.run_blocking(run_batch).await;
+            let run_time = host.run_blocking(move || {
+                let started_at = Instant::now();
+                batch.into_iter().for_each(|read| (read.run)(snapshot.as_ref()));
+                started_at.elapsed()
+            });
+            let run_time = run_time.await;
+            wait_time = started_at.elapsed().saturating_sub(run_time);
         }
     }
 
@@ -181,6 +193,16 @@ mod tests {
         let started_at = Instant::now();
         join_all((0..101).map(|_| queue.run_read(ClientId(1), BATCH_COST, |_| Ok(())))).await;
         assert_eq!(started_at.elapsed(), 3 * 50 * BATCH_COST);
+    }
+
+    #[tokio::test]
+    async fn a_long_read_for_delivery_finishes_while_a_client_holds_its_lane() {
+        let queue = ReadQueue::start(&Host::real(), || async {});
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let held = queue.run_work(ClientId(1), 2 * BATCH_COST, move || Ok(receiver.recv()));
+        let delivery = queue
+            .run_work(get_delivery_client(ChainId(1)), 3 * BATCH_COST, move || Ok(sender.send(7)));
+        assert_eq!(tokio::join!(biased; held, delivery), (Ok(Ok(7)), Ok(Ok(()))));
     }
 
     #[tokio::test]

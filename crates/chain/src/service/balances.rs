@@ -14,6 +14,8 @@ use crate::state::{ChainSnapshot, tables};
 
 /// A scan takes about as long for this many rows as a look-up takes for one.
 const ROWS_PER_LOOKUP: usize = 16;
+/// Enough for a wallet with up to `ROWS_PER_LOOKUP` tokens.
+const LOOKUPS_PER_WALLET: usize = 2;
 
 /// The progress of one [`GetBalances`], which takes as many reads as its work requires.
 struct BalanceReader {
@@ -31,10 +33,14 @@ impl BalanceReader {
         self.finished_wallets.len() == self.request.wallets.len()
     }
 
-    /// Does the work of at most `MAX_READ_LOOKUPS`.
-    fn read_more(mut self, snapshot: &Arc<ChainSnapshot>) -> Result<Self, StorageError> {
+    /// Does the work of at most `lookup_count` look-ups.
+    fn read_more(
+        mut self,
+        snapshot: &Arc<ChainSnapshot>,
+        lookup_count: usize,
+    ) -> Result<Self, StorageError> {
         let view = &self.snapshot.get_or_insert_with(|| snapshot.clone()).view;
-        let mut row_budget = MAX_READ_LOOKUPS * ROWS_PER_LOOKUP;
+        let mut row_budget = lookup_count * ROWS_PER_LOOKUP;
         for &wallet in &self.request.wallets[self.finished_wallets.len()..] {
             let after = self.balances.last().map(|(token, _)| *token);
             let rows = match self.request.token {
@@ -84,15 +90,19 @@ impl Call<'_> {
         let (snapshot, finished_wallets, balances, balance_count) = Default::default();
         let mut reader =
             BalanceReader { request, snapshot, finished_wallets, balances, balance_count };
-        let read_more = |reader: BalanceReader| {
-            self.epochs
-                .read_snapshot(self.client, MAX_READ_LOOKUPS, |state| reader.read_more(state))
+        let read_more = |reader: BalanceReader, lookup_count| {
+            let read = move |state: &_| reader.read_more(state, lookup_count);
+            self.epochs.read_snapshot(self.client, lookup_count, read)
         };
-        reader = read_more(reader).await?;
+        let expected_lookup_count = LOOKUPS_PER_WALLET * reader.request.wallets.len();
+        reader = read_more(reader, expected_lookup_count.min(MAX_READ_LOOKUPS)).await?;
+        if !reader.is_finished() && expected_lookup_count < MAX_READ_LOOKUPS {
+            reader = read_more(reader, MAX_READ_LOOKUPS).await?;
+        }
         if !reader.is_finished() {
             let _guard = self.epochs.acquire_bulk_permit(self.client).await?;
             while !reader.is_finished() {
-                reader = read_more(reader).await?;
+                reader = read_more(reader, MAX_READ_LOOKUPS).await?;
                 check_length("balances to return", reader.balance_count, MAX_REPLY_BALANCES)?;
             }
         }

@@ -24,7 +24,9 @@ use crate::state::{ChainSnapshot, EpochReader, report_read_failure, tables};
 /// A page of epochs ends once it has this many, or this many bytes.
 const MAX_PAGE_EPOCHS: usize = 256;
 const MAX_PAGE_BYTES: usize = 2 << 20;
-/// A page of transfers is longer if this many of its epochs would fill it. Otherwise a subscriber that
+/// For a subscriber that is new or reads slowly: about what a gateway sends it in one message.
+const MAX_FIRST_PAGE_BYTES: usize = 512 << 10;
+/// A later page of transfers is longer if this many of its epochs would fill it. Otherwise a subscriber that
 /// has fallen behind a busy chain would never catch up.
 const LARGE_PAGE_EPOCHS: usize = 8;
 const MAX_LARGE_PAGE_BYTES: usize = 8 << 20;
@@ -148,6 +150,7 @@ impl Call<'_> {
     pub(super) async fn read_transfers(
         &self,
         request: ReadTransfers,
+        is_continuation: bool,
     ) -> Result<Vec<EpochTransfers>, ApiError> {
         check_nonzero_height(request.from_height)?;
         // A subscriber that keeps up waits for a new epoch, whose certificate is requested after this call.
@@ -156,6 +159,7 @@ impl Call<'_> {
         }
         let certified = self.epochs.wait_until_certified(request.from_height);
         let _ = tokio::time::timeout(LONG_POLL_TIMEOUT, certified).await;
+        let _guard = self.epochs.acquire_old_page_permit(self.client, request.from_height).await?;
         let read_epoch = |height| self.epochs.list_transfers(self.client, height, request.kind);
         let mut heights = self.list_page_heights(request.from_height);
         let (mut epochs, mut byte_count, mut proof_count) = (Vec::new(), 0, 0);
@@ -165,8 +169,12 @@ impl Call<'_> {
             proof_count += usize::from(!epoch.certificate.inclusion.retirement_proof.is_empty());
             byte_count += epoch_bytes;
             epochs.push(epoch);
-            let is_large = epoch_bytes > MAX_PAGE_BYTES / LARGE_PAGE_EPOCHS;
-            let max_bytes = if is_large { MAX_LARGE_PAGE_BYTES } else { MAX_PAGE_BYTES };
+            let is_large = is_continuation && epoch_bytes > MAX_PAGE_BYTES / LARGE_PAGE_EPOCHS;
+            let max_bytes = match (is_continuation, is_large) {
+                (false, _) => MAX_FIRST_PAGE_BYTES,
+                (true, false) => MAX_PAGE_BYTES,
+                (true, true) => MAX_LARGE_PAGE_BYTES,
+            };
             if byte_count >= max_bytes || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
                 break;
             }
