@@ -1,4 +1,4 @@
-//! Bounds the items in flight, so that no client or chain can take a whole limit.
+//! Bounds the items and the calls in flight, so that no client or chain can take a whole limit.
 //!
 //! Each limit is shared by the dynamic threshold rule of packet switches: a user may hold at most as
 //! much as is still free. One stalled chain thus fills half of a client's limit, and `n` of them
@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::ChainId;
 use parking_lot::Mutex;
@@ -19,6 +20,11 @@ use crate::GatewaySettings;
 /// The calls of one `CallKind` that one client has at one chain at a time. All clients' calls share a
 /// connection and a thread there, so a client's further calls wait here.
 const MAX_FORWARDED_CALLS: usize = 512;
+
+/// A waiting call takes up to 24 KiB, however few items it has, so these take 3 GiB.
+const MAX_CALLS: usize = 1 << 17;
+/// About the time in which a busy chain answers.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Each kind has its own window, so that a client's claims do not delay its reads.
 #[derive(Clone, Copy)]
@@ -38,13 +44,45 @@ struct Shared {
 
 #[derive(Default)]
 struct Usage {
-    total: usize,
+    items: Tally,
+    calls: Tally,
     admitted_count: u64,
+    /// Indexed by `CallKind`. Holds only pairs that have items.
+    windows: BTreeMap<(ClientId, ChainId), [Option<Arc<Semaphore>>; 2]>,
+}
+
+#[derive(Default)]
+struct Tally {
+    total: usize,
     by_client: Counts<ClientId>,
     by_chain: Counts<ChainId>,
     by_pair: Counts<(ClientId, ChainId)>,
-    /// Indexed by `CallKind`. Holds only keys of `by_pair`.
-    windows: BTreeMap<(ClientId, ChainId), [Option<Arc<Semaphore>>; 2]>,
+}
+
+impl Tally {
+    /// Returns whether `count` more leave both the client and the chain within what is free of `limit`.
+    fn has_room(&self, (client, chain): (ClientId, ChainId), count: usize, limit: usize) -> bool {
+        let of_chain = self.by_chain.get(chain) + self.by_pair.get((client, chain));
+        self.by_client.get(client).max(of_chain) + count <= limit - self.total
+    }
+
+    fn add(&mut self, pair @ (client, chain): (ClientId, ChainId), count: usize) {
+        if count > 0 {
+            self.total += count;
+            self.by_client.add(client, count);
+            self.by_chain.add(chain, count);
+            self.by_pair.add(pair, count);
+        }
+    }
+
+    fn subtract(&mut self, pair @ (client, chain): (ClientId, ChainId), count: usize) {
+        if count > 0 {
+            self.total -= count;
+            self.by_client.subtract(client, count);
+            self.by_chain.subtract(chain, count);
+            self.by_pair.subtract(pair, count);
+        }
+    }
 }
 
 /// Holds only nonzero counts.
@@ -80,6 +118,7 @@ pub(crate) struct Permit {
     pub client: ClientId,
     pub chain: ChainId,
     pub item_count: usize,
+    call_count: usize,
 }
 
 impl Admission {
@@ -100,40 +139,57 @@ impl Admission {
     /// Returns the items in flight, and those ever admitted.
     pub fn get_item_counts(&self) -> (usize, u64) {
         let usage = self.0.usage.lock();
-        (usage.total, usage.admitted_count)
+        (usage.items.total, usage.admitted_count)
     }
 
+    /// Admits one call of `item_count` items.
     pub fn try_acquire(
         &self,
         client: ClientId,
         chain: ChainId,
         item_count: usize,
     ) -> Result<Permit, ApiError> {
-        let item_count = item_count.max(1);
+        self.try_acquire_calls(client, chain, item_count, 1)
+    }
+
+    /// `call_count` is 0 for items that wait without a task of their own, such as those of a stream.
+    pub fn try_acquire_calls(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        item_count: usize,
+        call_count: usize,
+    ) -> Result<Permit, ApiError> {
+        let (item_count, pair) = (item_count.max(1), (client, chain));
         let settings = &self.0.settings;
         let mut usage = self.0.usage.lock();
-        let of_pair = usage.by_pair.get((client, chain));
-        let (of_client, of_chain) = (usage.by_client.get(client), usage.by_chain.get(chain));
-        let shares = [
-            ("max_items_per_client", of_pair, settings.max_items_per_client - of_client),
-            ("max_items_per_chain", of_pair, settings.max_items_per_chain - of_chain),
-            ("max_items", of_client, settings.max_items - usage.total),
+        let Usage { items, calls, .. } = &*usage;
+        let held = items.by_pair.get(pair);
+        let limits = [
+            (
+                "max_items_per_client",
+                held + item_count <= settings.max_items_per_client - items.by_client.get(client),
+            ),
+            (
+                "max_items_per_chain",
+                held + item_count <= settings.max_items_per_chain - items.by_chain.get(chain),
+            ),
+            ("max_items", items.has_room(pair, item_count, settings.max_items)),
+            ("waiting_calls", call_count == 0 || calls.has_room(pair, call_count, MAX_CALLS)),
         ];
-        if let Some((limit, held, _)) = shares.iter().find(|share| share.1 + item_count > share.2) {
+        if let Some((limit, _)) = limits.iter().find(|(_, has_room)| !has_room) {
             drop(usage);
             self.0.refusals.add_count(limit, 1);
             let message = format!(
                 "{item_count} more items for chain {chain}, with {held} in flight, exceed this \
                  client's share of {limit}"
             );
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
+            return Err(ApiError::from_overload(message, RETRY_DELAY));
         }
-        usage.total += item_count;
         usage.admitted_count += item_count as u64;
-        usage.by_client.add(client, item_count);
-        usage.by_chain.add(chain, item_count);
-        usage.by_pair.add((client, chain), item_count);
-        Ok(Permit { admission: self.clone(), client, chain, item_count })
+        usage.items.add(pair, item_count);
+        usage.calls.add(pair, call_count);
+        Ok(Permit { admission: self.clone(), client, chain, item_count, call_count })
     }
 }
 
@@ -142,6 +198,7 @@ impl Permit {
     pub fn merge_permit(&mut self, mut other: Self) {
         assert_eq!((self.client, self.chain), (other.client, other.chain));
         self.item_count += std::mem::take(&mut other.item_count);
+        self.call_count += std::mem::take(&mut other.call_count);
     }
 
     pub async fn wait_for_window(&self, kind: CallKind) -> OwnedSemaphorePermit {
@@ -160,12 +217,10 @@ impl Drop for Permit {
             return;
         }
         let mut usage = self.admission.0.usage.lock();
-        usage.total -= self.item_count;
-        usage.by_client.subtract(self.client, self.item_count);
-        usage.by_chain.subtract(self.chain, self.item_count);
         let pair = (self.client, self.chain);
-        usage.by_pair.subtract(pair, self.item_count);
-        if usage.by_pair.get(pair) == 0 {
+        usage.items.subtract(pair, self.item_count);
+        usage.calls.subtract(pair, self.call_count);
+        if usage.items.by_pair.get(pair) == 0 {
             usage.windows.remove(&pair);
         }
     }
@@ -173,6 +228,8 @@ impl Drop for Permit {
 
 #[cfg(test)]
 mod tests {
+    use buttonwood_messages::ErrorCode;
+
     use super::*;
 
     fn build_admission() -> Admission {
@@ -219,7 +276,26 @@ mod tests {
         assert_eq!(admission.get_item_counts().0, 500);
         drop(merged);
         let usage = admission.0.usage.lock();
-        assert_eq!(usage.total, 0);
-        assert_eq!(usage.by_client.0.len() + usage.by_chain.0.len() + usage.by_pair.0.len(), 0);
+        for Tally { total, by_client, by_chain, by_pair } in [&usage.items, &usage.calls] {
+            assert_eq!(total + by_client.0.len() + by_chain.0.len() + by_pair.0.len(), 0);
+        }
+    }
+
+    #[test]
+    fn small_clients_of_stalled_chains_leave_calls_and_items_for_other_chains() {
+        for (item_count, expected_counts) in [(1, [65_536, 32_768]), (1_000, [249, 249])] {
+            let admission = Admission::new(GatewaySettings::default());
+            let acquire =
+                |client, chain| admission.try_acquire(ClientId(client), ChainId(chain), item_count);
+            let fill_chain = |chain| {
+                Vec::from_iter(
+                    (u64::from(chain) << 32..).map_while(|client| acquire(client, chain).ok()),
+                )
+            };
+            let held = Vec::from_iter((0..10).map(fill_chain));
+            assert!(held[0].len().abs_diff(expected_counts[0]) <= 1, "{}", held[0].len());
+            assert!(held[1].len().abs_diff(expected_counts[1]) <= 1, "{}", held[1].len());
+            assert!(acquire(u64::MAX, 10).is_ok(), "item_count={item_count}");
+        }
     }
 }

@@ -223,10 +223,7 @@ impl BatchGuard {
     fn deliver_reply(&self, recipient: Recipient, reply: Result<ChainReply, ApiError>) {
         match recipient {
             Recipient::Caller(sender) => drop(sender.send(reply)),
-            Recipient::Submitters(submitters) => {
-                let reply = self.gateway.accept_reply::<SubmitOperations>(self.key.0, reply);
-                submitters.send_results(&self.gateway, reply);
-            }
+            Recipient::Submitters(submitters) => submitters.send_results(&self.gateway, reply),
         }
     }
 

@@ -1,103 +1,173 @@
-//! The items that one client may have in flight to an overloaded chain.
+//! The items that this gateway may have in flight to an overloaded chain.
 //!
 //! A sequencer has to decrypt and decode a call before it can refuse it, on the thread that limits its
-//! throughput. So after one refusal the gateway refuses the excess itself, and probes for more room as
-//! calls succeed. See `journal/batching-policy.md`.
+//! throughput. So its refusal grants the gateway credit for the items that it has accepted, and the gateway
+//! refuses the excess itself. Each answer grants a little more. See `journal/overload-bounds-in-time.md`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::ApiError;
+use buttonwood_messages::chain::{ChainReply, ClientId};
 use buttonwood_protocol::ChainId;
 use parking_lot::Mutex;
 
-/// A client with fewer items in flight adds little to an overload.
-const MIN_LIMIT: usize = 1_024;
+/// So that a gateway with few calls keeps a share beside one with many.
+const MIN_LIMIT: usize = 64;
 /// The limit grows by one for this many items that the chain has answered.
 const ITEMS_PER_INCREASE: usize = 4;
 
-/// Holds only the pairs that have items in flight.
+/// Holds only the chains that have items in flight.
 #[derive(Default)]
-pub(crate) struct Credits(Mutex<BTreeMap<(ClientId, ChainId), Credit>>);
+pub(crate) struct Credits(Mutex<BTreeMap<ChainId, Credit>>);
 
 #[derive(Default)]
 struct Credit {
     item_count: usize,
-    /// `None` until the chain refuses a call.
-    limit: Option<usize>,
+    /// Holds only nonzero counts.
+    client_item_counts: BTreeMap<ClientId, usize>,
+    /// In quarters of an item, with the retry delay of the last refusal. `None` until the chain refuses.
+    limit: Option<(usize, Duration)>,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) enum CallOutcome {
     Answered,
-    Overloaded,
+    /// The chain's queue was full, and its refusal had this retry delay.
+    Overloaded(Duration),
     Failed,
 }
 
-impl Credits {
-    pub fn try_take_items(
-        &self,
-        pair: (ClientId, ChainId),
-        item_count: usize,
-    ) -> Result<(), usize> {
-        self.0.lock().entry(pair).or_default().try_take_items(item_count)
-    }
-
-    pub fn return_items(&self, pair: (ClientId, ChainId), item_count: usize, outcome: CallOutcome) {
-        let mut credits = self.0.lock();
-        let credit = credits.get_mut(&pair).expect("the items were taken");
-        credit.return_items(item_count, outcome);
-        if credit.item_count == 0 {
-            credits.remove(&pair);
+impl CallOutcome {
+    /// A refusal for one client's own limit says nothing about the chain's capacity.
+    pub fn from_reply(reply: &Result<ChainReply, ApiError>) -> Self {
+        // A call that is refused midway has that error for its remaining operations.
+        let error = match reply {
+            Ok(ChainReply::SubmitOperations(results)) => {
+                results.last().and_then(|it| it.as_ref().err())
+            }
+            reply => reply.as_ref().err(),
+        };
+        match error {
+            Some(error) if error.is_chain_overloaded => Self::Overloaded(error.get_retry_delay()),
+            _ if reply.is_ok() => Self::Answered,
+            _ => Self::Failed,
         }
     }
 }
 
-impl Credit {
-    /// Returns the limit if it is reached. A call may cross it, so one of any size gets its turn.
-    pub fn try_take_items(&mut self, item_count: usize) -> Result<(), usize> {
-        if let Some(limit) = self.limit.filter(|limit| self.item_count >= *limit) {
-            return Err(limit);
+impl Credits {
+    /// A call may cross the limit, so one of any size gets its turn. At the limit, a client within an equal
+    /// share of it is still admitted. `item_count` must be positive.
+    pub fn try_take_items(
+        &self,
+        (client, chain): (ClientId, ChainId),
+        item_count: usize,
+    ) -> Result<(), ApiError> {
+        let mut credits = self.0.lock();
+        let credit = credits.entry(chain).or_default();
+        if let Some((limit, retry_delay)) = credit.limit {
+            let limit = limit / ITEMS_PER_INCREASE;
+            let own_count = credit.client_item_counts.get(&client).copied().unwrap_or(0);
+            let client_count = credit.client_item_counts.len() + usize::from(own_count == 0);
+            if credit.item_count >= limit && own_count + item_count > limit / client_count {
+                let message =
+                    format!("chain {chain} is overloaded, and takes {limit} items at a time");
+                return Err(ApiError::from_overload(message, retry_delay));
+            }
         }
-        self.item_count += item_count;
+        credit.item_count += item_count;
+        *credit.client_item_counts.entry(client).or_default() += item_count;
         Ok(())
     }
 
-    pub fn return_items(&mut self, item_count: usize, outcome: CallOutcome) {
-        self.item_count -= item_count;
-        match (outcome, &mut self.limit) {
-            (CallOutcome::Overloaded, limit) => *limit = Some(self.item_count.max(MIN_LIMIT)),
-            (CallOutcome::Answered, Some(limit)) => {
-                *limit = limit.saturating_add(item_count.div_ceil(ITEMS_PER_INCREASE));
+    pub fn return_items(
+        &self,
+        (client, chain): (ClientId, ChainId),
+        item_count: usize,
+        outcome: CallOutcome,
+    ) {
+        let mut credits = self.0.lock();
+        let credit = credits.get_mut(&chain).expect("the items were taken");
+        let own_count = credit.client_item_counts.get_mut(&client).expect("the items were taken");
+        *own_count -= item_count;
+        if *own_count == 0 {
+            credit.client_item_counts.remove(&client);
+        }
+        credit.item_count -= item_count;
+        match (outcome, &mut credit.limit) {
+            (CallOutcome::Overloaded(retry_delay), limit) => {
+                let accepted = credit.item_count.max(MIN_LIMIT) * ITEMS_PER_INCREASE;
+                *limit =
+                    Some((limit.map_or(accepted, |(limit, _)| limit.min(accepted)), retry_delay));
             }
+            (CallOutcome::Answered, Some((limit, _))) => *limit = limit.saturating_add(item_count),
             _ => {}
+        }
+        if credit.item_count == 0 {
+            credits.remove(&chain);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use buttonwood_messages::ErrorCode;
+
     use super::*;
 
-    fn count_admitted_calls(credit: &mut Credit) -> usize {
-        (0..100).take_while(|_| credit.try_take_items(1_000).is_ok()).count()
+    const PAIR: (ClientId, ChainId) = (ClientId(0), ChainId(0));
+    const OVERLOADED: CallOutcome = CallOutcome::Overloaded(Duration::from_millis(700));
+
+    fn count_admitted_calls(credits: &Credits, pair: (ClientId, ChainId)) -> usize {
+        (0..100).take_while(|_| credits.try_take_items(pair, 1_000).is_ok()).count()
     }
 
     #[test]
     fn refusal_limits_the_items_to_those_in_flight_and_answers_raise_the_limit() {
-        let mut credit = Credit::default();
-        assert_eq!(count_admitted_calls(&mut credit), 100);
-        credit.return_items(60_000, CallOutcome::Overloaded);
-        assert_eq!(credit.try_take_items(1), Err(40_000));
-        credit.return_items(8_000, CallOutcome::Failed);
-        assert_eq!(count_admitted_calls(&mut credit), 8);
-        credit.return_items(8_000, CallOutcome::Answered);
-        assert_eq!(count_admitted_calls(&mut credit), 10);
+        let credits = Credits::default();
+        assert_eq!(count_admitted_calls(&credits, PAIR), 100);
+        credits.return_items(PAIR, 60_000, OVERLOADED);
+        let error = credits.try_take_items(PAIR, 1).unwrap_err();
+        assert_eq!((error.retry_after_ms, error.is_server_overloaded), (700, false));
+        credits.return_items(PAIR, 8_000, CallOutcome::Failed);
+        assert_eq!(count_admitted_calls(&credits, PAIR), 8);
+        credits.return_items(PAIR, 8_000, CallOutcome::Answered);
+        assert_eq!(count_admitted_calls(&credits, PAIR), 10);
+        credits.return_items(PAIR, 42_000, CallOutcome::Failed);
+        assert!(credits.0.lock().is_empty());
     }
 
     #[test]
-    fn client_with_few_items_is_never_refused() {
-        let mut credit = Credit::default();
-        credit.try_take_items(2).unwrap();
-        credit.return_items(1, CallOutcome::Overloaded);
-        assert!((1..MIN_LIMIT).all(|_| credit.try_take_items(1).is_ok()));
+    fn flood_leaves_another_client_its_share_and_another_chain_everything() {
+        let credits = Credits::default();
+        count_admitted_calls(&credits, PAIR);
+        credits.return_items(PAIR, 60_000, OVERLOADED);
+        assert_eq!(count_admitted_calls(&credits, (ClientId(1), ChainId(0))), 20);
+        assert_eq!(count_admitted_calls(&credits, (ClientId(0), ChainId(1))), 100);
+    }
+
+    #[test]
+    fn many_small_clients_share_one_limit() {
+        let credits = Credits::default();
+        let take_item =
+            |client: &u64| credits.try_take_items((ClientId(*client), ChainId(0)), 1).is_ok();
+        assert_eq!((0..1_001).filter(take_item).count(), 1_001);
+        credits.return_items(PAIR, 1, OVERLOADED);
+        assert_eq!((2_000..4_000).filter(take_item).count(), 0);
+    }
+
+    #[test]
+    fn only_a_full_queue_of_the_chain_lowers_the_limit() {
+        let own_limit = ApiError::new(ErrorCode::Overloaded, "cause");
+        let full_queue = ApiError { is_chain_overloaded: true, ..own_limit.clone() };
+        let replies = [
+            Err(own_limit),
+            Err(full_queue.clone()),
+            Ok(ChainReply::SubmitOperations(vec![Err(full_queue)])),
+        ];
+        let is_overloaded =
+            |reply| matches!(CallOutcome::from_reply(&reply), CallOutcome::Overloaded(_));
+        assert_eq!(replies.map(is_overloaded), [false, true, true]);
     }
 }

@@ -15,16 +15,17 @@ use futures::StreamExt;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, BodyStream, Full, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
+use hyper::header::RETRY_AFTER;
 use hyper::{Request, Response};
 use tokio::time::timeout;
 use tower::ServiceExt;
 
-use crate::clients::{Peer, Reservation, UploadCharge};
+use crate::clients::{Client, Peer, Reservation, UploadCharge};
 use crate::response_body::ResponseBody;
-use crate::service::RpcService;
 use crate::{ApiServer, explorer};
 
 const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
+const SUBSCRIPTION_METHODS: [&str; 2] = ["/SubscribeExits", "/SubscribeCredits"];
 /// Their responses have the genesis, from which a client reports another network itself.
 const GENESIS_METHODS: [&str; 2] = ["/GetNetworkInfo", "/GetTlsCertificate"];
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,7 +52,10 @@ pub(crate) async fn handle_request(
                 .map(|body| body.map_err(io::Error::other).boxed_unsync()));
         }
     };
-    let track_body = |body| ResponseBody::new(body, client.response_bytes.clone()).boxed_unsync();
+    let is_subscription =
+        SUBSCRIPTION_METHODS.iter().any(|method| request.uri().path().ends_with(method));
+    let account = if is_subscription { &client.subscription_bytes } else { &client.response_bytes };
+    let track_body = |body| ResponseBody::new(body, account.clone()).boxed_unsync();
     if let Some(page) =
         explorer::serve_request(&server, request.method(), request.uri().path()).await
     {
@@ -59,29 +63,32 @@ pub(crate) async fn handle_request(
     }
     request.extensions_mut().insert(client.clone());
     let mut reservation = Reservation::new(&client.request_bytes);
+    let check_account =
+        || account.check_limit().inspect_err(|_| server.count_refusal("buffered_bytes"));
     let call = async {
         check_network(&server, &request)?;
-        client.response_bytes.check_limit()?;
-        let charge = UploadCharge::new(client.clone());
-        let response = call_rpc(server.rpc.clone(), request, &mut reservation, charge).await?;
+        check_account()?;
+        let response = call_rpc(&server, &client, request, &mut reservation).await?;
         // Calls that started together may all have large responses.
-        client.response_bytes.check_limit().map(|()| response)
+        check_account().map(|()| response)
     };
     let response = match call.await {
         Ok(response) => add_error_code(response).await,
-        Err(error) => {
-            if error.code == ErrorCode::Overloaded {
-                server.count_refusal("buffered_bytes");
-            }
-            Err(to_connect_error(error.into()))
-        }
+        Err(error) => Err(to_connect_error(error.into())),
     };
+    let response = response.unwrap_or_else(build_refusal);
+    drop(headers);
+    if response.headers().contains_key(RETRY_AFTER) {
+        reservation = Reservation::new(&client.request_bytes);
+        peer.hold_refusal(&client).await;
+    } else {
+        peer.count_answer();
+    }
     // The closure owns the request's reservation for as long as the response lasts.
     let keep_reservation = move |frame| {
         let _ = &reservation;
         frame
     };
-    let response = response.unwrap_or_else(build_refusal);
     Ok(response.map(|body| track_body(body.map_frame(keep_reservation).boxed_unsync())))
 }
 
@@ -99,13 +106,19 @@ fn check_network(server: &ApiServer, request: &Request<Incoming>) -> Result<(), 
 }
 
 async fn call_rpc(
-    rpc: RpcService,
+    server: &ApiServer,
+    client: &Client,
     request: Request<Incoming>,
     reservation: &mut Reservation,
-    mut charge: UploadCharge,
 ) -> Result<Response<ConnectRpcBody>, ApiError> {
+    let count_refusal = |error: &ApiError| {
+        if error.code == ErrorCode::Overloaded {
+            server.count_refusal("buffered_bytes");
+        }
+    };
+    let (rpc, mut charge) = (server.rpc.clone(), UploadCharge::new(client.clone()));
     if request.uri().path() == SUBMIT_STREAM_PATH {
-        let mut buffer = reservation.open_message_buffer()?;
+        let mut buffer = reservation.open_message_buffer().inspect_err(count_refusal)?;
         let charge_frame = move |frame: Result<Frame<Bytes>, hyper::Error>| {
             let frame = frame.map_err(io::Error::other)?;
             buffer.add_data(frame.data_ref().map_or(&[], |data| data)).map_err(io::Error::other)?;
@@ -124,7 +137,10 @@ async fn call_rpc(
     let body = body.map_err(|_| {
         let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
         ApiError::new(ErrorCode::Unavailable, message)
-    })??;
+    })?;
+    let body = body.inspect_err(count_refusal)?;
+    let turn = server.clients.request_gate.admit_request(client.id, head.uri.path(), body.len());
+    turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
     let Ok(response) = rpc.oneshot(Request::from_parts(head, Full::new(body))).await;
     Ok(response)
 }

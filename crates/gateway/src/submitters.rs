@@ -3,7 +3,7 @@
 use std::iter::repeat;
 
 use buttonwood_api::proto;
-use buttonwood_messages::chain::{ClientId, is_within_batch_limits};
+use buttonwood_messages::chain::{ChainReply, ClientId, SubmitOperations, is_within_batch_limits};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, OperationReceipt};
 use tokio::sync::{mpsc, oneshot};
@@ -114,22 +114,13 @@ impl Submitters {
         }
     }
 
-    pub fn send_results(
-        self,
-        gateway: &Gateway,
-        reply: CallResult<Vec<Result<OperationReceipt, ApiError>>>,
-    ) {
+    pub fn send_results(self, gateway: &Gateway, reply: Result<ChainReply, ApiError>) {
         let pair @ (_, chain) = self.get_pair();
-        let reply = match reply {
+        gateway.credits.return_items(pair, self.item_count, CallOutcome::from_reply(&reply));
+        let reply = match gateway.accept_reply::<SubmitOperations>(chain, reply) {
             Ok(results) if results.len() != self.operation_count => Err(refuse_reply(chain)),
             reply => reply.map_err(mark_undecided),
         };
-        let outcome = match &reply {
-            Ok(_) => CallOutcome::Answered,
-            Err(error) if error.code == ErrorCode::Overloaded.get_name() => CallOutcome::Overloaded,
-            Err(_) => CallOutcome::Failed,
-        };
-        gateway.credits.return_items(pair, self.item_count, outcome);
         let describe_error = |error| gateway.describe_error(chain, error);
         let mut results = match reply {
             Ok(results) => results.into_iter().map(|result| result.map_err(describe_error)),

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{EpochTransfers, Exit, Height};
+use buttonwood_protocol::{EpochTransfers, Exit, Height, measure_encoding};
 use buttonwood_runtime::Host;
 use bytes::Bytes;
 use connectrpc::{CodecFormat, ConnectError, Encodable};
@@ -14,7 +14,14 @@ use crate::clients::{ByteAccount, Reservation};
 /// Formatting more addresses and hashes than this would delay the thread's other calls.
 const MAX_INLINE_TEXT_ITEMS: usize = 256;
 
-/// The result of one poll. Its subscribers share each encoding.
+/// What a gRPC client accepts by default.
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// An upper bound for one transfer in protobuf, encoded and readable.
+const TRANSFER_BYTES: usize = 320;
+/// A certificate is sent encoded and readable, and the latter has its hashes in hexadecimal.
+const CERTIFICATE_EXPANSION: usize = 5;
+
+/// One message of a poll's result. Its subscribers share each encoding.
 pub(crate) struct SharedPage {
     pub epochs: Vec<EpochTransfers>,
     /// By whether it is readable, and whether it is JSON.
@@ -24,6 +31,27 @@ pub(crate) struct SharedPage {
 impl SharedPage {
     pub fn new(epochs: Vec<EpochTransfers>) -> Arc<Self> {
         Arc::new(Self { epochs, encodings: Default::default() })
+    }
+
+    /// Returns at least one page. Only a page of a single epoch can exceed [`MAX_MESSAGE_BYTES`].
+    pub fn split_epochs(epochs: Vec<EpochTransfers>) -> Vec<Arc<Self>> {
+        let (mut pages, mut page, mut page_bytes) = (Vec::new(), Vec::new(), 0);
+        for epoch in epochs {
+            let epoch_bytes = TRANSFER_BYTES * epoch.transfers.len()
+                + CERTIFICATE_EXPANSION * measure_encoding(&*epoch.certificate);
+            if page_bytes + epoch_bytes > MAX_MESSAGE_BYTES && !page.is_empty() {
+                pages.push(Self::new(std::mem::take(&mut page)));
+                page_bytes = 0;
+            }
+            page_bytes += epoch_bytes;
+            page.push(epoch);
+        }
+        pages.push(Self::new(page));
+        pages
+    }
+
+    pub fn count_transfers(&self) -> usize {
+        self.epochs.iter().map(|epoch| epoch.transfers.len()).sum()
     }
 
     fn get_encoding(&self, detail: Detail, format: CodecFormat) -> &OnceLock<Bytes> {

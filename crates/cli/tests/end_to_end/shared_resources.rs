@@ -4,6 +4,8 @@ use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
+use buffa::Message;
+use buttonwood_api::proto;
 use buttonwood_client::listings::PageRequest;
 use buttonwood_client::{
     ApiError, ErrorCode, HubClient, ReplicaScope, RetryPolicy, generate_transfer_id,
@@ -125,6 +127,45 @@ async fn unread_streams_of_one_address_share_one_limit() {
     assert_eq!(response.unwrap().status, 200);
     drop(unread_streams);
     settle_transfer(&network).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_message_of_a_subscription_exceeds_the_default_limit_of_a_grpc_client() {
+    const WITHDRAWAL_COUNT: usize = 60;
+    let network =
+        Network::start_with_spec(|spec| spec.chains[0].allocations[0].amount.0 = 1 << 20).await;
+    let (client, output) = (&network.client, network.build_output(1, ClaimMode::Automatic));
+    let settlements = (0..WITHDRAWAL_COUNT).map(async |_| {
+        let outputs = vec![output; 1_000];
+        let receipt = client.withdraw(&network.alice, ChainId(0), generate_transfer_id(), outputs);
+        client.wait_for_settlement(&receipt.await.unwrap()).await.unwrap();
+    });
+    futures::future::join_all(settlements).await;
+    for (method, chain) in [("SubscribeExits", 0), ("SubscribeCredits", 1)] {
+        // A frame with `chain`, and `from_height` = 1.
+        let request =
+            build_request(method, "application/connect+proto", &[0, 0, 0, 0, 4, 8, chain, 16, 1]);
+        let mut stream = TcpStream::connect(&network.get_url()["http://".len()..]).await.unwrap();
+        stream.write_all(&request).await.unwrap();
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(stream.read_u8().await.unwrap());
+        }
+        let (mut next_height, mut transfer_count) = (1, 0);
+        while transfer_count < 1_000 * WITHDRAWAL_COUNT {
+            assert_eq!(stream.read_u8().await.unwrap(), 0, "{method} has ended");
+            let mut message = vec![0; stream.read_u32().await.unwrap() as usize];
+            assert!(message.len() <= 4 << 20, "{method} sent {} bytes", message.len());
+            stream.read_exact(&mut message).await.unwrap();
+            let response = proto::SubscribeResponse::decode_from_slice(&message).unwrap();
+            for epoch in &response.epochs {
+                assert_eq!(epoch.certificate.header.height, Some(next_height));
+                (next_height, transfer_count) =
+                    (next_height + 1, transfer_count + epoch.transfers.len());
+            }
+            assert_eq!(response.next_height, Some(next_height));
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,27 +1,35 @@
 //! Identifies a client by its address, and limits its connections and its request rate.
 
+mod refusal_pacer;
+mod request_gate;
 mod reservation;
 mod upload_rate;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_runtime::RateLimiter;
 use hyper::HeaderMap;
 use ipnet::IpNet;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use self::refusal_pacer::RefusalPacer;
+use self::request_gate::RequestGate;
+use self::reservation::BytePool;
 pub(crate) use self::reservation::{ByteAccount, Reservation};
 pub(crate) use self::upload_rate::UploadCharge;
 use crate::GatewaySettings;
 
 const BURST_SECONDS: u64 = 10;
+/// Long enough for the rates to admit many of the refused requests.
+const RATE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_TRACKED_ADDRESSES: usize = 1 << 16;
 /// A full table is searched for idle entries at most this often.
 const MIN_PRUNE_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +40,11 @@ const FIRST_LOCAL_ID: u64 = 0xff00 << 48;
 /// The low bits of a local id number a server's connections.
 const CONNECTION_NUMBER_BITS: u32 = 39;
 
+/// A held refusal takes a few KiB.
+const MAX_HELD_REFUSALS: usize = 1 << 17;
+/// A quarter of a connection's streams, so that its calls to other chains pass.
+const MAX_CONNECTION_HELD_REFUSALS: usize = 2_048;
+
 /// What a request's items and bytes count toward.
 #[derive(Clone)]
 pub(crate) struct Client {
@@ -39,6 +52,8 @@ pub(crate) struct Client {
     pub request_bytes: Arc<ByteAccount>,
     /// Shared by all connections of an address, local ones too.
     pub response_bytes: Arc<ByteAccount>,
+    /// As `response_bytes`, for subscriptions.
+    pub subscription_bytes: Arc<ByteAccount>,
     /// Whether other clients share its connection.
     pub is_proxied: bool,
 }
@@ -46,7 +61,13 @@ pub(crate) struct Client {
 pub(crate) struct Clients {
     settings: GatewaySettings,
     trusted_proxies: Vec<IpNet>,
-    buffered_bytes: Arc<AtomicUsize>,
+    /// For requests, responses and subscriptions. Slow readers fill only their own pool.
+    byte_pools: [Arc<BytePool>; 3],
+    pub request_gate: RequestGate,
+    refusal_pacer: Mutex<RefusalPacer>,
+    /// Of the responses that were no refusals.
+    answer_count: AtomicU64,
+    held_refusals: Semaphore,
     table: Mutex<Table>,
 }
 
@@ -61,7 +82,8 @@ struct Table {
 struct Entry {
     connection_count: usize,
     requests: RateLimiter,
-    buffered_bytes: Arc<ByteAccount>,
+    /// One in each of `byte_pools`.
+    accounts: [Arc<ByteAccount>; 3],
 }
 
 /// An admitted connection. It counts until it is dropped.
@@ -72,6 +94,7 @@ pub(crate) struct Peer {
     /// The programs of the server's own machine share one address, so for items and requests each of
     /// their connections is a client.
     local_client: Client,
+    held_refusals: Semaphore,
 }
 
 fn build_limiter(rate: usize, now: Instant) -> RateLimiter {
@@ -109,7 +132,11 @@ impl Clients {
         Arc::new(Self {
             settings,
             trusted_proxies,
-            buffered_bytes: Arc::default(),
+            byte_pools: Default::default(),
+            request_gate: RequestGate::new(),
+            refusal_pacer: Mutex::new(RefusalPacer::new(now)),
+            answer_count: AtomicU64::new(0),
+            held_refusals: Semaphore::new(MAX_HELD_REFUSALS),
             table: Mutex::new(table),
         })
     }
@@ -130,17 +157,19 @@ impl Clients {
             return None;
         }
         entry.connection_count += 1;
-        let response_bytes = entry.buffered_bytes.clone();
+        let [_, response_bytes, subscription_bytes] = entry.accounts.clone();
         table.connection_count += 1;
         table.accepted_count += 1;
         let id = ClientId(FIRST_LOCAL_ID + table.accepted_count % (1 << CONNECTION_NUMBER_BITS));
         let local_client = Client {
             id,
-            request_bytes: ByteAccount::new(&self.buffered_bytes),
+            request_bytes: ByteAccount::new(&self.byte_pools[0]),
             response_bytes,
+            subscription_bytes,
             is_proxied: false,
         };
-        Some(Peer { clients: self.clone(), address, entry_id, local_client })
+        let held_refusals = Semaphore::new(MAX_CONNECTION_HELD_REFUSALS);
+        Some(Peer { clients: self.clone(), address, entry_id, local_client, held_refusals })
     }
 
     fn is_trusted_proxy(&self, address: IpAddr) -> bool {
@@ -184,7 +213,7 @@ impl Clients {
                 table.pruned_at = now;
                 table.entries.retain(|_, entry| {
                     entry.connection_count > 0
-                        || Arc::strong_count(&entry.buffered_bytes) > 1
+                        || entry.accounts.iter().any(|account| Arc::strong_count(account) > 1)
                         || entry.requests.get_available(now) < rate as u64 * BURST_SECONDS
                 });
             }
@@ -195,7 +224,7 @@ impl Clients {
         let build_entry = || Entry {
             connection_count: 0,
             requests: build_limiter(rate, now),
-            buffered_bytes: ByteAccount::new(&self.buffered_bytes),
+            accounts: self.byte_pools.each_ref().map(ByteAccount::new),
         };
         (id, table.entries.entry(id).or_insert_with(build_entry))
     }
@@ -211,13 +240,9 @@ impl Peer {
         let client = if address == Ipv4Addr::LOCALHOST || address == Ipv6Addr::LOCALHOST {
             self.local_client.clone()
         } else {
-            let account = &entry.buffered_bytes;
-            Client {
-                id,
-                request_bytes: account.clone(),
-                response_bytes: account.clone(),
-                is_proxied: address != self.address,
-            }
+            let [request_bytes, response_bytes, subscription_bytes] = entry.accounts.clone();
+            let is_proxied = address != self.address;
+            Client { id, request_bytes, response_bytes, subscription_bytes, is_proxied }
         };
         if entry.requests.try_take(1, now) || table.shared_requests.try_take(1, now) {
             return Ok(client);
@@ -225,7 +250,30 @@ impl Peer {
         drop(table);
         let rate = clients.settings.requests_per_second_per_client;
         let message = format!("client {address} exceeds requests_per_second_per_client, {rate}");
-        Err(ApiError::new(ErrorCode::Overloaded, message))
+        Err(ApiError::from_server_overload(message, RATE_RETRY_DELAY))
+    }
+
+    pub fn count_answer(&self) {
+        self.clients.answer_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Waits until a refusal of `client` may leave. A proxy may need a connection for each held one.
+    pub async fn hold_refusal(&self, client: &Client) {
+        let clients = &*self.clients;
+        let answer_count = clients.answer_count.load(Ordering::Relaxed);
+        let delay =
+            clients.refusal_pacer.lock().schedule_refusal(client.id, answer_count, Instant::now());
+        let lacks_connections = || {
+            client.is_proxied
+                && 2 * clients.get_connection_count() > clients.settings.max_connections
+        };
+        if !delay.is_zero()
+            && !lacks_connections()
+            && let (Ok(_own), Ok(_shared)) =
+                (self.held_refusals.try_acquire(), clients.held_refusals.try_acquire())
+        {
+            tokio::time::sleep(delay).await;
+        }
     }
 }
 

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use buttonwood_api::limits::MAX_REQUEST_BYTES;
-use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_messages::ApiError;
 use buttonwood_runtime::Throttle;
 use bytes::Bytes;
 
 use super::upload_rate::create_upload_throttle;
 
-/// The limit of one account. It may also hold no more than is free of the total.
+/// The limit of one account. It may also hold no more than is free of its pool.
 const MAX_ACCOUNT_BYTES: usize = 256 << 20;
-const MAX_TOTAL_BYTES: usize = 4 << 30;
+const MAX_POOL_BYTES: usize = 2 << 30;
 /// An account may hold this much whatever the others hold.
 const MIN_ACCOUNT_BYTES: usize = 64 << 10;
 /// A streamed message follows its flags and its big-endian `u32` length.
@@ -20,25 +21,29 @@ const MESSAGE_PREFIX_BYTES: usize = 5;
 /// What an open request stream counts beside its messages.
 const STREAM_BYTES: usize = 32 << 10;
 
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The bytes of all accounts of one kind.
+pub(crate) type BytePool = AtomicUsize;
+
 /// The bytes that the server holds for one party.
 pub(crate) struct ByteAccount {
     held_bytes: AtomicUsize,
-    /// Over all accounts.
-    total_bytes: Arc<AtomicUsize>,
+    total_bytes: Arc<BytePool>,
     /// Held while a message is formatted as text, which is slow and whose size is known only afterwards.
     pub encoder_lock: tokio::sync::Mutex<()>,
     pub(super) upload_throttle: tokio::sync::Mutex<Throttle>,
 }
 
 impl ByteAccount {
-    pub fn new(total_bytes: &Arc<AtomicUsize>) -> Arc<Self> {
+    pub fn new(total_bytes: &Arc<BytePool>) -> Arc<Self> {
         let (held_bytes, encoder_lock) = Default::default();
         let (total_bytes, upload_throttle) = (total_bytes.clone(), create_upload_throttle());
         Arc::new(Self { held_bytes, total_bytes, encoder_lock, upload_throttle })
     }
 
     fn compute_limit(&self) -> usize {
-        let free_bytes = MAX_TOTAL_BYTES.saturating_sub(self.total_bytes.load(Ordering::Relaxed));
+        let free_bytes = MAX_POOL_BYTES.saturating_sub(self.total_bytes.load(Ordering::Relaxed));
         free_bytes.clamp(MIN_ACCOUNT_BYTES, MAX_ACCOUNT_BYTES)
     }
 
@@ -46,7 +51,7 @@ impl ByteAccount {
         let (held_bytes, limit) = (self.held_bytes.load(Ordering::Relaxed), self.compute_limit());
         if held_bytes > limit {
             let message = format!("this client buffers {held_bytes} bytes; the limit is {limit}");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
+            return Err(ApiError::from_server_overload(message, RETRY_DELAY));
         }
         Ok(())
     }
@@ -64,7 +69,7 @@ impl Reservation {
     }
 
     /// Reserves `byte_count` bytes for optional work, or returns `None` if `account` would then hold
-    /// over half of its limit. The other half stays free for requests and responses.
+    /// over half of its limit. The other half stays free for the messages that are being sent.
     pub fn reserve_spare_bytes(account: &Arc<ByteAccount>, byte_count: usize) -> Option<Self> {
         let held_bytes = account.held_bytes.load(Ordering::Relaxed);
         (held_bytes + byte_count <= account.compute_limit() / 2).then(|| {

@@ -63,8 +63,15 @@ mod tests {
     async fn large_bodies_wait_or_are_refused_and_delay_no_small_body_or_other_client() {
         let [direct, proxied, other] = [false, true, false].map(|is_proxied| {
             let account = ByteAccount::new(&Arc::default());
-            let (request_bytes, response_bytes) = (account.clone(), account);
-            Client { id: ClientId(0), request_bytes, response_bytes, is_proxied }
+            let [request_bytes, response_bytes, subscription_bytes] =
+                [(); 3].map(|()| account.clone());
+            Client {
+                id: ClientId(0),
+                request_bytes,
+                response_bytes,
+                subscription_bytes,
+                is_proxied,
+            }
         });
         let (started_at, large) = (Instant::now(), FREE_BODY_BYTES + BYTES_PER_SECOND);
         let bodies = [

@@ -11,8 +11,10 @@ use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output,
     SignedOperation, TransferKind,
 };
-use buttonwood_simulation::{Client, Cluster, Configuration, Target, Task, get_token};
+use buttonwood_runtime::simulation::Failure;
+use buttonwood_simulation::{Client, Cluster, Configuration, Target, Task, Workload, get_token};
 use buttonwood_transport::RpcClient;
+use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
 
 use crate::rotation::{create_bundle, rotate_key};
@@ -163,4 +165,62 @@ fn a_client_that_repeats_finished_operations_is_refused_before_they_are_checked(
     let codes = cluster.wait_for_task("ending the flood", flood);
     let refusal_count = codes.iter().filter(|code| **code == ErrorCode::Overloaded).count();
     assert!(refusal_count >= 17, "{refusal_count} of 20 calls were refused");
+}
+
+/// Retries one call of `operation_count` withdrawals until each has a receipt, which must be in order.
+/// Returns how many attempts were shed, whole or in part.
+async fn submit_in_order(client: &Client, target: Target, operation_count: usize) -> usize {
+    let sign_operation = |_| sign_withdrawal(client, 1, ClaimMode::Automatic);
+    let call = SubmitOperations { operations: (0..operation_count).map(sign_operation).collect() };
+    let mut shed_count = 0;
+    loop {
+        let results = client.call_chain(SOURCE, target, call.clone()).await;
+        let results = results.unwrap_or_else(|error| vec![Err(error); operation_count]);
+        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        assert!(errors.iter().all(|error| error.is_retriable()), "{errors:?}");
+        let positions = results.iter().flatten().map(|receipt| receipt.get_exits()[0].position);
+        assert!(positions.is_sorted(), "a call has executed out of order");
+        let Some(error) = errors.first() else { return shed_count };
+        shed_count += usize::from(error.code == ErrorCode::Overloaded);
+        tokio::time::sleep(SECOND / 4).await;
+    }
+}
+
+/// `BUTTONWOOD_OVERLOAD_SEEDS` sets the number of seeds.
+#[test]
+fn calls_that_an_overloaded_chain_sheds_execute_once_and_in_order_across_a_failover() {
+    let seed_count =
+        std::env::var("BUTTONWOOD_OVERLOAD_SEEDS").map_or(2, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        let cluster = &mut Cluster::start(Configuration::new(seed));
+        let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+        let machines = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+        for machine in &machines {
+            cluster.simulation.set_blocking_delay_ms(*machine, 200..=500);
+        }
+        let workload = Workload::start(cluster);
+        let flood = cluster.spawn_task(NodeId::Operator, |client| async move {
+            let client = &client;
+            let calls = (0..48).map(async |index| {
+                tokio::time::sleep(SECOND / 8 * index).await;
+                let target = if index % 3 == 0 { Target::Leader } else { Target::Gateway };
+                // The larger call takes two jobs, of which the second can be shed.
+                submit_in_order(client, target, if index % 2 == 0 { 1_300 } else { 100 }).await
+            });
+            join_all(calls).await.into_iter().sum::<usize>()
+        });
+        let crash_time_ms = cluster.simulation.draw_random(3_000..=10_000);
+        cluster.simulation.run_for(Duration::from_millis(crash_time_ms));
+        let machine = cluster.get_machine(leader);
+        cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+        cluster.restart_machine(machine);
+        let shed_count = cluster.wait_for_task("ending the flood", flood);
+        assert!(shed_count > 0, "seed {seed} has shed no call");
+        let delay_ms = Configuration::new(seed).simulation.blocking_delay_ms;
+        for machine in machines {
+            cluster.simulation.set_blocking_delay_ms(machine, delay_ms.clone());
+        }
+        workload.finish(cluster);
+        settle_and_check(cluster);
+    }
 }

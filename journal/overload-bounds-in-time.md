@@ -1,0 +1,92 @@
+# Overload: bounds in time, and refusals at the edge
+
+## Problem
+
+At `9a4b1f3`, overload collapsed a network in two ways (H10). Models made these runs and this design.
+
+- **Streams.** With four times the capacity offered and gateways on their own cores, 8 to 40% of the capacity was credited, and chains went 45 s without a
+  certificate. The sequencer's limits were counts that suit a chain with several cores: 65,536 queued items, 6 MiB of verified jobs and 8 epochs of 4 MiB. On a chain
+  that executes 2,000 items a second, that is a minute of work, and credits waited behind all of it.
+- **Polling clients.** After 24 s at twice the capacity, the network did not recover in 90 s. The gateway admitted calls by count and held 190,000. Finished replies waited
+  behind them until they timed out. A static limit was no cure: the SDK's backoff of 250 ms turned the backlog into 70,000 refusals a second.
+
+## Design
+
+| Mechanism | Decision | Rejected, by reasoning only |
+|---|---|---|
+| Work limit | The bytes from verification to the certificate are at most the measured rate times 1 s plus the fastest epoch's latency | A limit on the oldest job's age: six verifying threads take several seconds of work before it closes. A fixed 1 s: the limit would fall to its minimum on a chain whose epochs take longer. |
+| Its rate | Work and busy time decay together, and are sampled at each certificate. Without queueing the rate shows only the offered load, so the limit is then at least 2 MiB. | Decay by wall time: it overestimates once a sample is longer than the half-life |
+| The draft | It counts only behind an uncertified epoch | Always: the fixed cadence would carry one limit in each 10 s slot |
+| Intake | A queue that has stood for 250 ms holds 750 ms of requests. It admits a call of any size while it is below that, and a client within an equal share. | Dropping old jobs or the longest queue: both starve large calls |
+| Priority | Deliveries get three quarters while both wait | Strict priority: a chain's sources could stop its wallets |
+| Credit | A refusal that is marked as the chain's limits a gateway to what the chain has accepted, for all clients together | A credit message: the refusal already carries that fact, and a chain without overload pays nothing. A limit for each client, as before: 4,000 small clients never reached its floor. |
+| Request gate | A few hundred calls pass in each round through the run queue. The others wait undecoded, by class and client, for up to 1 s. | A threshold on a timer's lateness: a timer's task enters a worker's own queue, and does not see the overflow queue |
+| Refusal pacing | Beyond the rate of other responses, refusals are held for up to 10 s | Only the retry delay: released clients ignore it |
+
+No mechanism refuses part of a job, and a call's next job is queued only once the previous one has executed. So nothing overtakes a shed operation of its call. The simulation
+checks that under overload and across a failover, in `floods.rs`.
+
+## Measurements
+
+All ran on a virtual machine beside about 100 compilers. One core's capacity varied between 6,000 and 15,500 transfers/s from one minute to the next, so only runs at the same
+time compare. Each figure is one run. The new build had the work limit, the intake, the first request gate and pacer, and [the host's delay](batching-on-host-load.md). It had neither the credit
+for each chain nor the corrections below.
+
+**Streams.** 10 chains and the hub on one core, with uniform traffic. The gateways shared a second core with the generator. Both builds ran at once, on separate cores.
+
+| Offered | | `9a4b1f3` | New |
+|---|---|---|---|
+| 9,000/s for 12 s, about the capacity | Credited a second | 6,100 and 7,000 | 8,900 and 6,300 |
+| | p99 | 4.0 and 5.1 s | 1.7 and 3.2 s |
+| 36,000/s for 30 s | Credited a second, in each 6 s | 3,900, 2,200, 100, 40, 0 | 11,300, 10,200, 8,100, 8,200, 7,500 |
+| | Longest time without a certificate | 25.5 s, and 9 chains over 10 s | 8.8 s |
+| | New terms | 24 | 1 |
+| | Memory | 600 to 3,194 MiB | 392 to 1,686 MiB |
+
+The starved generator delivered much less than it offered, and unevenly. In an earlier run of the new build alone, with 70,000/s offered for 42 s and more cores for the generator, 4,400 to 7,100/s were credited, as many as before the overload.
+That run had 8 new terms and a gap of 11.9 s. Its nodes lacked a supervisor's measure, so each of them ran a meter thread.
+
+**Polling clients.** The same chains and the gateways on one core, and 1,000 clients that retry as 0.3.0 does. The core served only about 450 transfers/s, so 2,400/s for 24 s and then 400/s was
+five times the capacity and then nearly all of it, instead of twice and half. Neither build recovered in 48 s.
+
+| In those 48 s | `9a4b1f3` | New |
+|---|---|---|
+| Clients served a second | 13 to 65 | 296 to 629 |
+| Gateways' memory | 1,144 MiB | 660 MiB |
+| Chains' new terms | 4 | 0 |
+
+**Subscribers,** with the scripts in `reproductions/reports`, one after the other:
+
+| | `9a4b1f3` | New |
+|---|---|---|
+| F12: another client's reads that were refused beside 130 slow subscribers | 71 of 76 | 0 of 65 |
+| The gateway's peak | 1,017 MiB | 325 MiB |
+| F13: the sequencer's growth with 400 lagging subscribers | 583 MiB | 378 MiB |
+
+Apart from these, no change's own gain was measured: a release build took 20 minutes.
+
+## What failed
+
+- **Saturation was judged by the time from seal to certificate.** On a slow chain most of the delay is before the seal, so the limit kept returning to its 2 MiB. It now also counts the
+  busy time, and lasts for 5 s.
+- **A fixed latency above the target would have shrunk the limit to its minimum,** as with a hub that takes 2 s. This was found by reasoning. On a host with spare CPU, a lasting latency of up to 2 s
+  now adds to the target. Beyond about 3 s, a chain's throughput still falls to 190 withdrawals for each round trip.
+- **The gate and the pacer had rates that were absolute:** 2,000 calls a second passed ungated, and 2,000 refusals a second unpaced. A gateway with a quarter of a core made 1,500 calls a second, so neither
+  bound. Both now follow the gateway's own speed.
+- **Dropping a slow subscriber's unsent pages multiplied the chain's work.** It built 8 MiB for each message of 1.4 MB, and in F13 a transfer took 12 s. A new or slow subscriber now polls for a short page.
+
+## Reads
+
+- `GetBalances` was charged 100 look-ups for one wallet, so each read took its own snapshot and its own change of thread. It is now charged 2 a wallet, so a batch has 50 such reads. A batch also grows with
+  the wait for its thread, as it did with the wait for the lock.
+- A load of an old epoch waits in the queue of each client that needs it, and the first turn serves all. Queueing it once would let its first client's backlog delay the others.
+- Requests, responses and subscriptions each have their own pool of bytes. With one pool, unread responses left other clients 64 KiB for a request (F12).
+- An epoch has at most 13,000 exits and as many credits, and a gateway splits a page between epochs, so a message fits gRPC's default of 4 MiB (F14). Splitting an epoch would break the released
+  clients, which verify each as a whole. Larger epochs of earlier releases are still sent whole.
+
+## What stands in the way
+
+- None of the goals has been measured at full size, or on a quiet machine.
+- A poll or a retry for a transfer that is older than 16 epochs still loads a block of history, so a backlog's calls cost more than fresh ones.
+- A backlog of N calls that ignore the retry delay still causes N / 10 refusals a second. Refusals on a stream are not paced.
+- The memory above includes huge pages, to which one epoch of 4,096 items then moved a replica for good. That switch now needs 40,000 items in a second, which was not measured.
