@@ -74,6 +74,7 @@ Apart from these, no change's own gain was measured: a release build took 20 min
 - **The gate and the pacer had rates that were absolute:** 2,000 calls a second passed ungated, and 2,000 refusals a second unpaced. A gateway with a quarter of a core made 1,500 calls a second, so neither
   bound. Both now follow the gateway's own speed.
 - **Dropping a slow subscriber's unsent pages multiplied the chain's work.** It built 8 MiB for each message of 1.4 MB, and in F13 a transfer took 12 s. A new or slow subscriber now polls for a short page.
+  One later run of a debug build passed: the sequencer grew by 310 MiB, the slowest transfer took 1.9 s, and 361 of 400 subscribers were served, against 57 at `9a4b1f3`. 75 polls still timed out.
 
 ## Reads
 
