@@ -146,7 +146,12 @@ impl ChainHandle {
             let handle = self.clone();
             async move {
                 match call.request {
-                    ChainRequest::CallBatch(batch) => handle.answer_batch(batch).await,
+                    ChainRequest::CallBatch(batch) => {
+                        crate::answer_batch(batch, |call, deadline| {
+                            handle.answer_call(call, deadline)
+                        })
+                        .await
+                    }
                     _ => Box::pin(handle.answer_call(call, Instant::now() + CALL_TIMEOUT)).await,
                 }
             }

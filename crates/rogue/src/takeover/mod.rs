@@ -14,10 +14,10 @@ mod spam;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use buttonwood_chain::EpochCache;
+use buttonwood_chain::{EpochCache, answer_batch};
 use buttonwood_delivery::{CertifiedExits, ExitLog};
 use buttonwood_deployment::LoadedNode;
-use buttonwood_messages::chain::{ChainService, ClientRequest};
+use buttonwood_messages::chain::{ChainRequest, ChainService, ClientRequest};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
     Certificate, CheckpointCache, ClaimBundle, EpochInput, EpochRecord, encode,
@@ -146,7 +146,20 @@ impl Chain {
         .map_err(|error| {
             RogueError::NotPerformed(format!("cannot listen on {address}: {error}"))
         })?;
-        tokio::spawn(serve_rpc::<ChainService>(&context.endpoint, move |_, request| call(request)));
+        tokio::spawn(serve_rpc::<ChainService>(
+            &context.endpoint,
+            move |_, request: ClientRequest| {
+                let call = call.clone();
+                async move {
+                    match request.request {
+                        ChainRequest::CallBatch(batch) => {
+                            answer_batch(batch, |request, _| call(request)).await
+                        }
+                        _ => call(request).await,
+                    }
+                }
+            },
+        ));
         let chain = self.clone();
         tokio::spawn(serve_rpc::<ControlService>(&context.endpoint, move |_, command| {
             chain.clone().execute_command(command)
