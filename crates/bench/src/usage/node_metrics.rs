@@ -63,9 +63,14 @@ async fn fetch_samples(address: String) -> std::io::Result<Samples> {
 pub struct MetricsSnapshot(BTreeMap<NodeId, Samples>);
 
 impl MetricsSnapshot {
-    pub async fn fetch(deployment: &Deployment) -> anyhow::Result<Self> {
+    /// It never fails, because the run's verdict matters more than its metrics.
+    pub async fn fetch(deployment: &Deployment) -> Self {
         let path = deployment.get_root().join(layout::PROMETHEUS_TARGETS_FILE);
-        let groups: Vec<TargetGroup> = serde_json::from_slice(&fs::read(path)?)?;
+        let read_groups = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        let groups: Vec<TargetGroup> = read_groups().unwrap_or_else(|error| {
+            eprintln!("warning: cannot read {}: {error}", path.display());
+            Vec::new()
+        });
         let nodes = deployment.list_nodes().into_iter();
         let nodes = HashMap::from_iter(nodes.map(|node| (node.to_string(), node)));
         let targets =
@@ -79,7 +84,7 @@ impl MetricsSnapshot {
         let results = stream::iter(Vec::from_iter(targets)).map(fetch);
         let results =
             results.buffer_unordered(MAX_CONCURRENT_NODES).take_until(sleep(SCRAPE_TIMEOUT));
-        Ok(Self(results.filter_map(std::future::ready).collect().await))
+        Self(results.filter_map(std::future::ready).collect().await)
     }
 }
 
