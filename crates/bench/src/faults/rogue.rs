@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use buttonwood_client::GetClaimProof;
-use buttonwood_deployment::NodeCommand;
+use buttonwood_deployment::{NodeCommand, layout};
 use buttonwood_protocol::{ChainId, GroupId, NodeId, Position, encode};
 use buttonwood_rogue::{
     AnswerMode, Distortion, Liar, Lie, LyingRelayer, RogueChain, RogueError, SpamPlan,
@@ -98,6 +98,11 @@ async fn prepare_rogue_process(
     fs::copy(&log_path, &moved_path)?;
     fs::remove_file(&log_path)?;
     symlink(&moved_path, &log_path)?;
+    // A node also keeps its genesis open.
+    let (deployment, genesis_path) =
+        (cluster.get_deployment(), state_directory.with_extension("bin"));
+    fs::copy(deployment.get_root().join(layout::GENESIS_FILE), &genesis_path)?;
+    deployment.edit_config(node, |config| config.genesis_file = genesis_path)?;
     let mut command = build_rogue_command()?;
     command.arguments.extend(["--state-directory".into(), state_directory.into()]);
     cluster.set_node_command(node, Some(command));
