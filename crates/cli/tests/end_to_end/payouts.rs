@@ -596,3 +596,18 @@ async fn other_invoices_with_the_same_amounts_never_count_as_paid() {
     let report = run_payout([(1, "C-1"), (2, "C-2")], "--name fees").expect_json();
     assert_eq!(report["has_unconfirmed_invoices"], true);
 }
+
+#[tokio::test]
+async fn a_results_file_resumes_a_payout_whose_invoices_it_has_escaped() {
+    let network = start_usd_network().await;
+    let bob = network.bob.get_address();
+    let rows = ["-", "+A-2", "A\t3", "'A-4"].map(|invoice| format!("\n1,{bob},USD,1,{invoice}"));
+    write_file(&network, "a.csv", format!("{HEADER},Invoice{}", rows.concat()));
+    network.run(&format!("{PAYOUT} a.csv --name rent")).expect_json();
+    let invoices = read_column(&network, "a.rent.results.csv", "Invoice");
+    assert_eq!(invoices, ["'-", "'+A-2", "A 3", "'A-4"]);
+    let report = network.run(&format!("{PAYOUT} a.rent.results.csv --name rent")).expect_json();
+    assert_eq!(get_counts(&report), [4, 0, 4]);
+    assert_eq!(report["has_unconfirmed_invoices"], false);
+    network.check_balances(400, 400).await;
+}

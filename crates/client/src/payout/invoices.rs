@@ -12,10 +12,18 @@ use super::plan::Guard;
 use super::{Payout, PayoutError, PayoutRow};
 use crate::Wallet;
 
+/// Gives an invoice and its cell in a results file the same text. That cell has spaces for control
+/// characters, and a leading apostrophe if a spreadsheet would run it as a formula.
+fn normalize_invoice(invoice: &str) -> String {
+    let invoice = invoice.replace(char::is_control, " ");
+    invoice.trim_start_matches(|it: char| it == '\'' || it.is_whitespace()).trim_end().to_owned()
+}
+
 /// Returns `None` if no row has an invoice. The wallet's key salts the hash, because guards are public.
 pub(super) fn hash_invoices(rows: &[PayoutRow], wallet: &Wallet) -> Option<Hash> {
-    let rows = rows.iter().filter(|row| !row.invoice.is_empty());
-    let mut encodings = Vec::from_iter(rows.map(|row| encode(&(row.payment, row.invoice))));
+    let rows = rows.iter().map(|row| (row.payment, normalize_invoice(row.invoice)));
+    let rows = rows.filter(|(_, invoice)| !invoice.is_empty());
+    let mut encodings = Vec::from_iter(rows.map(|row| encode(&row)));
     encodings.sort_unstable();
     let input = ("buttonwood-payout-1", "invoices", wallet.get_key().get_seed(), &encodings);
     (!encodings.is_empty()).then(|| Sha256::digest(encode(&input)).into())
