@@ -14,6 +14,7 @@ mod metrics;
 mod pacer;
 mod pipeline;
 mod proposer;
+mod recent_hashes;
 mod recovery;
 mod request_throttle;
 mod round;
@@ -33,12 +34,14 @@ use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_replication::{Replica, ReplicationError};
 use buttonwood_storage::DataDirectory;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::clock_service::ReplicaClocks;
 use crate::leader_check::CallerCheck;
 use crate::machine::Machine;
 use crate::proposer::{MAX_QUEUED_BATCHES, Proposer};
+use crate::recent_hashes::RecentHashes;
 pub use crate::recovery::{ChainCut, Cut, read_cut};
 use crate::recovery::{RestoreGuard, mark_missing_log};
 use crate::service::Aggregator;
@@ -67,12 +70,14 @@ impl AggregatorHandle {
 }
 
 /// Starts one replica on the current runtime. `keys` must hold the current aggregator key, and the
-/// next one before a rotation to it.
+/// next one before a rotation to it. Raft runs on `raft_runtime`, so that thousands of callers cannot
+/// delay its heartbeats: an election would add their searches and repeats to the load.
 pub async fn start(
     context: NodeContext,
     directory: DataDirectory,
     keys: impl Into<Keyring>,
     settings: AggregatorSettings,
+    raft_runtime: Handle,
 ) -> Result<AggregatorHandle, AggregatorStartError> {
     settings.validate().map_err(AggregatorStartError::InvalidSettings)?;
     let NodeContext { endpoint, .. } = &context;
@@ -88,20 +93,38 @@ pub async fn start(
     let registry = context.registry.clone();
     let host = context.get_host().clone();
     let (halt_sender, halt) = watch::channel(None);
+    let recent_hashes = Arc::<RecentHashes>::default();
+    let shared_hashes = recent_hashes.clone();
     let load = move |store: &mut _| {
-        Machine::load(&genesis, store, registry.clone(), host.clone(), halt_sender.clone())
+        let (halt, hashes) = (halt_sender.clone(), shared_hashes.clone());
+        Machine::load(&genesis, store, registry.clone(), host.clone(), halt, hashes)
     };
     mark_missing_log(&directory).map_err(ReplicationError::from)?;
+    let start_replica = {
+        let (endpoint, directory) = (endpoint.clone(), directory.clone());
+        let settings = settings.replication.clone();
+        async move { Replica::start(&endpoint, directory, settings, load).await }
+    };
     let replica =
-        Replica::start(endpoint, directory.clone(), settings.replication.clone(), load).await?;
+        raft_runtime.spawn(start_replica).await.expect("the runtime outlives the node")?;
     let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt)?;
 
     let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
-    let aggregator =
-        Aggregator::new(&context, replica.clone(), guard, keys, settings, request_sender);
+    let aggregator = Aggregator::new(
+        &context,
+        replica.clone(),
+        guard,
+        keys,
+        settings,
+        request_sender,
+        recent_hashes,
+    );
     let aggregator = Arc::new(aggregator);
-    let clocks = ReplicaClocks::start(endpoint, index);
-    tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
+    {
+        let _context = raft_runtime.enter();
+        let clocks = ReplicaClocks::start(endpoint, index);
+        tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
+    }
     if endpoint.get_host().get_object_store().is_some() {
         tokio::spawn(aggregator.clone().backfill_hashes());
     }

@@ -1,10 +1,10 @@
 //! Connects [`AggregatorState`] to Raft.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::{Genesis, Hash};
+use buttonwood_protocol::Genesis;
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
@@ -12,10 +12,8 @@ use tokio::sync::watch;
 
 use crate::clock::{CheckpointClock, CheckpointStreak};
 use crate::metrics::CertificateGaps;
+use crate::recent_hashes::RecentHashes;
 use crate::state::{AggregatorState, Proposal, RecoveryCommand};
-
-/// Covers a round trip to a distant checker at the highest rate of checkpoints.
-const MAX_RECENT_HASHES: usize = 64;
 
 pub struct Machine {
     pub state: AggregatorState,
@@ -28,8 +26,8 @@ pub struct Machine {
     halt: watch::Sender<Option<Halt>>,
     /// Not replicated.
     pub certificate_gaps: CertificateGaps,
-    /// The sequences and hashes of the latest checkpoints that this process has applied.
-    pub recent_hashes: VecDeque<(u64, Hash)>,
+    /// Of the checkpoints that this machine has applied since the last recovery command.
+    recent_hashes: Arc<RecentHashes>,
 }
 
 impl Machine {
@@ -39,9 +37,11 @@ impl Machine {
         node_registry: RegistryCache,
         host: Host,
         halt: watch::Sender<Option<Halt>>,
+        recent_hashes: Arc<RecentHashes>,
     ) -> Self {
         let state = AggregatorState::load(genesis, store);
-        let (certificate_gaps, recent_hashes) = Default::default();
+        let certificate_gaps = CertificateGaps::default();
+        recent_hashes.clear();
         let machine = Self {
             state,
             host,
@@ -54,14 +54,6 @@ impl Machine {
         machine.share_registry();
         machine.share_halt();
         machine
-    }
-
-    fn record_latest_hash(&mut self) {
-        if self.recent_hashes.len() == MAX_RECENT_HASHES {
-            self.recent_hashes.pop_front();
-        }
-        let latest = self.state.get_latest_checkpoint();
-        self.recent_hashes.extend(latest.map(|latest| (latest.sequence, latest.compute_hash())));
     }
 
     fn share_halt(&self) {
@@ -119,6 +111,8 @@ impl StateMachine for Machine {
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> bool {
         if let Some(command) = RecoveryCommand::from_bytes(command) {
             let is_applied = self.state.apply_recovery_command(store, command);
+            // A recovery uses sequences again.
+            self.recent_hashes.clear();
             // Checkpoint time stands still during a halt, as during an outage.
             self.streak.take_if(|_| is_applied);
             self.share_registry();
@@ -131,7 +125,9 @@ impl StateMachine for Machine {
         if is_applied {
             self.streak = Some(CheckpointStreak::extend(self.streak, self.host.get_local_time()));
             self.share_registry();
-            self.record_latest_hash();
+            if let Some(latest) = self.state.get_latest_checkpoint() {
+                self.recent_hashes.push_checkpoint(&latest);
+            }
         }
         is_applied
     }

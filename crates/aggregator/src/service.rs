@@ -25,6 +25,7 @@ use crate::AggregatorSettings;
 use crate::limiters::{HeaderLimiter, ReadLimiter};
 use crate::machine::Machine;
 use crate::proposer::Request;
+use crate::recent_hashes::RecentHashes;
 use crate::recovery::RestoreGuard;
 use crate::request_throttle::RequestThrottle;
 use crate::signer::Signer;
@@ -46,6 +47,7 @@ pub struct Aggregator {
     pub verifier: Arc<Verifier>,
     pub errors: LabeledCounter,
     pub time_report: watch::Sender<Option<TimeReport>>,
+    pub recent_hashes: Arc<RecentHashes>,
     role: watch::Receiver<Role>,
     requests: mpsc::Sender<Vec<Request>>,
     /// The keys come from operator-signed node records and the registry.
@@ -93,6 +95,7 @@ impl Aggregator {
         keys: Keyring,
         settings: AggregatorSettings,
         requests: mpsc::Sender<Vec<Request>>,
+        recent_hashes: Arc<RecentHashes>,
     ) -> Self {
         let min_interval = Duration::from_millis(settings.checkpoint_interval_ms);
         Self {
@@ -110,6 +113,7 @@ impl Aggregator {
                 requests.clone(),
             ),
             requests,
+            recent_hashes,
             errors: LabeledCounter::new("reason", &["overloaded"]),
             time_report: watch::Sender::default(),
             refusals: Mutex::default(),
@@ -123,7 +127,9 @@ impl Aggregator {
             let (aggregator, throttle) = (self.clone(), throttle.clone());
             async move {
                 throttle.charge_request(caller, &request).await;
-                aggregator.handle_request(caller, request).await
+                // A redirect must not pay for the large future of every other call.
+                aggregator.check_role()?;
+                Box::pin(aggregator.handle_request(caller, request)).await
             }
         };
         serve_forwarded_calls(endpoint, handle_request.clone());
@@ -151,7 +157,6 @@ impl Aggregator {
         caller: NodeId,
         request: AggregatorRequest,
     ) -> Result<AggregatorReply, AggregatorError> {
-        self.check_role()?;
         let halt = self.guard.wait_until_checked().await?;
         if let Some(halt) = halt.filter(|_| is_refused_during_halt(&request)) {
             return Err(AggregatorError::Halted(halt));
@@ -173,6 +178,24 @@ impl Aggregator {
                     self.submit_headers(chain, call.headers, Some(call.checked_version)).await?;
                 self.build_timed_reply(certifications).map(AggregatorReply::SubmitHeaders)
             }
+            AggregatorRequest::ConfirmCheckpoints(call) => {
+                self.confirm_checkpoints(call).await.map(AggregatorReply::ConfirmCheckpoints)
+            }
+            request => Box::pin(self.handle_rare_request(caller, request, halt.is_some())).await,
+        }
+    }
+
+    /// The future of these calls is several times as large as that of the calls for each epoch.
+    async fn handle_rare_request(
+        self: Arc<Self>,
+        caller: NodeId,
+        request: AggregatorRequest,
+        is_halted: bool,
+    ) -> Result<AggregatorReply, AggregatorError> {
+        match request {
+            AggregatorRequest::SubmitHeaders(_) | AggregatorRequest::ConfirmCheckpoints(_) => {
+                unreachable!("`handle_request` answers the calls for each epoch")
+            }
             AggregatorRequest::ForwardHeaders(call) => {
                 let chain = self.authenticate_forwarded(caller, &call);
                 self.submit_headers(chain, call.headers, None)
@@ -190,9 +213,6 @@ impl Aggregator {
             AggregatorRequest::ReportCheckpoint(call) => {
                 self.report_checkpoint(caller, call.checkpoint).await
             }
-            AggregatorRequest::ConfirmCheckpoints(call) => {
-                self.confirm_checkpoints(call).await.map(AggregatorReply::ConfirmCheckpoints)
-            }
             AggregatorRequest::PollCheckpoints(call) => Ok(AggregatorReply::PollCheckpoints(
                 self.poll_checkpoints(call.after_sequence).await,
             )),
@@ -206,7 +226,7 @@ impl Aggregator {
                 let result = self.update_registry_during_halt(call.update, true).await;
                 result.map(AggregatorReply::AcceptLoss)
             }
-            AggregatorRequest::UpdateRegistry(call) if halt.is_some() => {
+            AggregatorRequest::UpdateRegistry(call) if is_halted => {
                 let result = self.update_registry_during_halt(call.update, false).await;
                 result.map(AggregatorReply::UpdateRegistry)
             }

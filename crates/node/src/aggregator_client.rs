@@ -19,6 +19,9 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const FORWARDING_DELAY: Duration = Duration::from_millis(1_500);
 /// Replaces that delay while followers are forwarding this node's calls.
 const REPEATED_FORWARDING_DELAY: Duration = Duration::from_millis(50);
+/// Beyond these, each replica gets about 4,000 probes a second during an election.
+const MAX_UNDELAYED_CHAIN_COUNT: u32 = 300;
+const SEARCH_DELAY_PER_CHAIN: Duration = Duration::from_micros(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AggregatorCallError {
@@ -39,6 +42,12 @@ impl AggregatorClient {
             GroupClient::new(endpoint, GroupId::Aggregator),
             Arc::new(ForwardingClient::new(endpoint)),
         )
+    }
+
+    /// Slows the search of one of `chain_count` chains, so that together they send a bounded rate of probes.
+    pub(crate) fn share_search_rate(&self, chain_count: u32) {
+        let excess_count = chain_count.saturating_sub(MAX_UNDELAYED_CHAIN_COUNT);
+        self.0.set_search_delay(SEARCH_DELAY_PER_CHAIN * excess_count);
     }
 
     /// Returns why the last call to each replica failed.

@@ -53,6 +53,9 @@ impl NodeContext {
     /// `registry` is any version of the network of `genesis`.
     pub fn from_registry(endpoint: Endpoint, genesis: GenesisSource, registry: Registry) -> Self {
         let aggregator = AggregatorClient::new(&endpoint);
+        if endpoint.get_node_id().get_chain().is_some() {
+            aggregator.share_search_rate(registry.get_chain_count());
+        }
         let registry = RegistryCache::new(registry, endpoint.clone(), aggregator.clone());
         Self { endpoint, genesis, aggregator, registry }
     }

@@ -87,6 +87,11 @@ impl<S: LeaderService> GroupClient<S> {
         self.0.search.lock().set_next_index(index);
     }
 
+    /// Adds `delay` between the rounds of a search, for a group that has thousands of callers.
+    pub fn set_search_delay(&self, delay: Duration) {
+        self.0.search.lock().added_interval = delay;
+    }
+
     /// Returns the index of the replica believed to lead. Only calls update it.
     pub fn find_leader_hint(&self) -> Option<u8> {
         *self.0.leader.borrow()

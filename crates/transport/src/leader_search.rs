@@ -25,6 +25,7 @@ pub(crate) struct LeaderSearch {
     failed_round_count: u32,
     /// Until [`MAX_FAST_ROUNDS`].
     round_interval: Duration,
+    pub added_interval: Duration,
 }
 
 impl LeaderSearch {
@@ -36,6 +37,7 @@ impl LeaderSearch {
             next_round_time: now,
             failed_round_count: 0,
             round_interval: ROUND_INTERVAL,
+            added_interval: Duration::ZERO,
         }
     }
 
@@ -48,7 +50,7 @@ impl LeaderSearch {
             let is_fast = self.failed_round_count < MAX_FAST_ROUNDS;
             let interval = if is_fast { self.round_interval } else { SLOW_ROUND_INTERVAL };
             self.round_interval = ROUND_INTERVAL.min(self.round_interval + ROUND_INTERVAL_STEP);
-            self.next_round_time = now + add_jitter(interval, random);
+            self.next_round_time = now + add_jitter(interval + self.added_interval, random);
             self.failed_round_count = self.failed_round_count.saturating_add(1);
             self.is_tried.fill(false);
         }

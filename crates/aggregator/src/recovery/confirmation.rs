@@ -56,14 +56,9 @@ impl Aggregator {
         &self,
         ConfirmCheckpoints { chain, mut checkpoints, header_hash }: ConfirmCheckpoints,
     ) -> Result<(), AggregatorError> {
-        let recent_hashes = self.replica.lock_state().await.machine.recent_hashes.clone();
-        checkpoints.retain(|SignedCheckpoint { checkpoint, .. }| {
-            !recent_hashes.iter().any(|(sequence, hash)| {
-                *sequence == checkpoint.sequence && *hash == checkpoint.compute_hash()
-            })
-        });
+        checkpoints.retain(|signed| !self.recent_hashes.contains(&signed.checkpoint));
         if !checkpoints.is_empty() {
-            self.confirm_stored_checkpoints(chain, checkpoints).await?;
+            Box::pin(self.confirm_stored_checkpoints(chain, checkpoints)).await?;
         }
         if let Some(header_hash) = header_hash {
             self.verifier.confirm_header(chain, header_hash);
@@ -90,15 +85,9 @@ impl Aggregator {
 
     pub async fn poll_checkpoints(&self, after_sequence: u64) -> Vec<(u64, Hash)> {
         let mut commits = self.time_report.subscribe();
-        let list_hashes = async || {
-            let hashes = &self.replica.lock_state().await.machine.recent_hashes;
-            Vec::from_iter(
-                hashes.iter().copied().filter(|(sequence, _)| *sequence > after_sequence),
-            )
-        };
-        if list_hashes().await.is_empty() {
+        if self.recent_hashes.list_after(after_sequence).is_empty() {
             _ = timeout(MAX_POLL_DURATION, commits.changed()).await;
         }
-        list_hashes().await
+        self.recent_hashes.list_after(after_sequence)
     }
 }

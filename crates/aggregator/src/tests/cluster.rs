@@ -66,9 +66,15 @@ impl Cluster {
                 endpoint.attach_listener(listener);
                 let context = NodeContext::new(endpoint, build_genesis()).unwrap();
                 let data = open_directory(&directory.path().join(index.to_string()), index);
-                crate::start(context, data, list_aggregator_keys(), settings.clone())
-                    .await
-                    .unwrap();
+                crate::start(
+                    context,
+                    data,
+                    list_aggregator_keys(),
+                    settings.clone(),
+                    tokio::runtime::Handle::current(),
+                )
+                .await
+                .unwrap();
             });
             replicas.push(Some(runtime));
         }
