@@ -23,14 +23,15 @@ def test_survey(network):
     time.sleep(10)  # The rules drop only a client's packets, so its open connections have to time out.
     for amount in [1] * (0 if IS_CONTROL else 150) + [500]:
         network.withdraw(0, [(1, recipient, "0:0", amount)])
-    delay = wait_until(lambda: network.run_command("status", "--check")[0] == 6, TIMEOUT_SECONDS, 1)
+    # The state no_relayer fails `status --check` too, whatever the survey finds.
+    delay = wait_until(lambda: "exits_undelivered" in str(network.run_checked("status")), TIMEOUT_SECONDS, 1)
     if network.get_balance(1, recipient, "0:0") != 0:
         raise HarnessError("the exit was delivered in spite of the partition")
     age = network.get_metrics("gateway-0")["buttonwood_delivery_oldest_exit_age_seconds"]
-    got = f"no failure in {TIMEOUT_SECONDS} s" if delay is None else f"exit code 6 after {delay:.0f} s"
+    got = f"none in {TIMEOUT_SECONDS} s" if delay is None else f"it after {delay:.0f} s"
     return (
         delay is None,
-        f"expected `status --check` to fail 12 s after the exit; got {got}, and oldest_exit_age_seconds {age}",
+        f"expected the problem exits_undelivered 12 s after the exit; got {got}, and oldest_exit_age_seconds {age}",
     )
 
 
