@@ -57,10 +57,29 @@ On paper, an idle sequencer has six connections with a ping every 10 s. An activ
 
 A model wrote the code and the tests, and did that reading.
 
+## Independent test
+
+Another model ran networks of two and three chains as real processes, and compared every recipient's balance with what it had sent. It killed, paused and cut off
+all relayers, killed and paused all gateways and either sequencer, and kept a destination down for 150 s. It also tried listings and policy changes while the source, the relayers or the
+gateways were down, paused, closed and admitted chains, the fixed cadence, three recoveries in a row, an upgrade from 0.3.0, and random faults. No exit was lost or credited twice.
+
+It found one regression. One client sent 10,000 exits a second, of which the destination's minimum refused every other, and the destination restarted with a window in flight.
+
+| Build | The 15,000 lost exits, among them 9 of other clients |
+|---|---|
+| 0.3.0 | Credited within 4 s |
+| Pushed delivery | Still waiting after 268 s, of which the last 200 s had no load. `status` failed. |
+| With the fix | Credited within 3 s, or 30 s while three such networks shared three busy cores |
+
+Merging ranges forgot which of them a relayer had reported as committed, so the lost ones queued behind every later gap. Merges now keep the two kinds apart,
+and an urgent notice merges consecutive suspect ranges if they do not fit. The random faults of the mock network never reach 4,096 ranges, so they could not find it.
+
+100,000 held exits that alternate with credited ones took 76 s after their release. Release 0.3.0 credited about a fifth as many a second.
+
 ## What stands in the way
 
 - **Held exits never become free.** Such a pair sends a notice every 30 s until the filter changes, even after a manual claim. One range covers all of its held exits, so a change examines every gap between them.
-- **Notices follow gaps.** A source that alternates accepted and refused exits at over about 2,000 a second outruns the acknowledgements. Credits continue, but the repair of an old loss waits.
+- **Notices follow gaps.** A source that alternates accepted and refused exits at over about 2,000 a second outruns the acknowledgements. Credits and repairs continue, but the stored progress falls behind, and a gateway has to examine every unacknowledged exit before it finds an undelivered one.
 - **A recovery, and the first start on older data, examine every gap of every pair that has traded.**
 - **The first gateway carries all notices.** At 4,000 active chains that is about 12,000 messages a second.
 - **40,000 chains** need 40,000 connections at each relayer and at three gateways, twice a process's 20,000 descriptors, and the gateways' sweep takes 800 s. The routers would then have to be sharded by destination.

@@ -299,10 +299,13 @@ impl Pair {
     }
 
     /// `relayer` says that the destination has processed `processed`. If it carried no notice, only its own
-    /// bundles count.
+    /// bundles count, and the unknown ranges into which they may have been merged.
     pub fn record_unconfirmed(&mut self, processed: &[Gap], relayer: NodeId, now: Instant) {
         let has_carried_notice = self.notice_relayers.contains(&Some(relayer));
-        let is_selected = |it: &Range| has_carried_notice || it.state == RangeState::Sent(relayer);
+        let is_selected = |it: &Range| {
+            has_carried_notice
+                || [RangeState::Sent(relayer), RangeState::Unknown].contains(&it.state)
+        };
         for &bounds in processed {
             if self.ranges.iterate_overlaps(bounds).any(|(_, range)| is_selected(range)) {
                 self.return_credit(bounds);
@@ -393,6 +396,12 @@ impl Pair {
 
     pub fn take_urgent_notice(&mut self, now: Instant) -> Vec<Gap> {
         self.urgent_noticed_at = Some(now);
+        // Consecutive lost bundles are one gap at the destination, whatever their number of ranges.
+        if self.ranges.iter().filter(|(_, it)| it.is_suspect).nth(MAX_MESSAGE_RANGES).is_some() {
+            self.merge_ranges(now, |length, left, right| {
+                left.is_suspect && right.is_suspect && length <= LAST_PIECE_POSITIONS
+            });
+        }
         let notice = self.take_ranges(|range| range.is_suspect, now);
         self.ranges.iter_mut().for_each(|(_, range)| range.is_suspect = false);
         notice
@@ -495,17 +504,41 @@ impl Pair {
         }
     }
 
+    /// Exits that alternate with refused ones are a range each, and can outrun the acknowledgements. So the
+    /// unconfirmed ranges stay apart from those that may be lost, which a notice lists first.
     fn limit_range_count(&mut self, now: Instant) {
         if self.ranges.len() <= MAX_RANGES {
             return;
         }
-        // Each four of the lower half become one, so the credits stay within the ranges.
-        let mut index = 0;
-        self.ranges.merge_neighbors(|(_, left), (_, right)| {
-            index += 1;
-            let created_at = left.created_at.min(right.created_at);
-            (index < MAX_RANGES / 2 && index % 4 != 0)
-                .then_some(Range { created_at, ..Range::new(RangeState::Unknown, false, now) })
+        let is_committed = |range: &Range| range.is_unconfirmed && !range.is_unsent();
+        self.merge_ranges(now, |_, left, right| is_committed(left) && is_committed(right));
+        for may_mix in [false, true] {
+            if self.ranges.len() <= MAX_RANGES / 4 * 3 {
+                return;
+            }
+            // Each four of the lower half become one, so the credits stay within the ranges.
+            let mut index = 0;
+            self.merge_ranges(now, |_, left, right| {
+                index += 1;
+                (index < MAX_RANGES / 2 && index % 4 != 0)
+                    && (may_mix || left.is_unconfirmed == right.is_unconfirmed)
+            });
+        }
+    }
+
+    /// Replaces two consecutive ranges by an unknown one wherever `should_merge`, which also gets its length.
+    fn merge_ranges(
+        &mut self,
+        now: Instant,
+        mut should_merge: impl FnMut(u64, &Range, &Range) -> bool,
+    ) {
+        self.ranges.merge_neighbors(|(left_gap, left), (right_gap, right)| {
+            should_merge(right_gap.end.0 - left_gap.start.0, &left, &right).then(|| Range {
+                created_at: left.created_at.min(right.created_at),
+                is_suspect: left.is_suspect || right.is_suspect,
+                is_unconfirmed: left.is_unconfirmed && right.is_unconfirmed,
+                ..Range::new(RangeState::Unknown, false, now)
+            })
         });
     }
 }

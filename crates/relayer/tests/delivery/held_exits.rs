@@ -199,3 +199,28 @@ fn source_reports_an_exit_that_is_allowed_while_no_relayer_runs() {
         assert_eq!(cluster.get_chain(SOURCE).monitor.list_late_pairs()[0].start.0, 0);
     }
 }
+
+/// The source makes 5,000 gaps a second, which is more than the destination reads for its notices.
+#[test]
+fn lost_bundles_are_repaired_while_accepted_and_refused_exits_alternate() {
+    let withdrawals = [5, 9].map(|amount| build_withdrawal(DESTINATION, amount)).repeat(500);
+    let publish_epochs = |cluster: &mut Cluster, epoch_count| {
+        for _ in 0..epoch_count {
+            cluster.publish_epoch(SOURCE, withdrawals.clone());
+            cluster.run_for_ms(100);
+        }
+    };
+    for lost_epoch_count in [5, 40] {
+        let mut cluster = Cluster::new();
+        set_minimum(&cluster, 9);
+        cluster.start_remaining_nodes();
+        publish_epochs(&mut cluster, 100);
+        cluster.get_chain(DESTINATION).lock_state().is_stalled = true;
+        publish_epochs(&mut cluster, lost_epoch_count);
+        cluster.get_chain(DESTINATION).leader.send_replace(Some(1));
+        cluster.run_for_ms(1);
+        cluster.get_chain(DESTINATION).lock_state().is_stalled = false;
+        publish_epochs(&mut cluster, 30);
+        cluster.wait_for_credits(DESTINATION, 500 * (130 + lost_epoch_count), Duration::ZERO);
+    }
+}
