@@ -74,7 +74,7 @@ It found one regression. One client sent 10,000 exits a second, of which the des
 Merging ranges forgot which of them a relayer had reported as committed, so the lost ones queued behind every later gap. Merges now keep the two kinds apart,
 and an urgent notice merges consecutive suspect ranges if they do not fit. The random faults of the mock network never reach 4,096 ranges, so they could not find it.
 
-100,000 held exits that alternate with credited ones took 76 s after their release. Release 0.3.0 credited about a fifth as many a second.
+100,000 held exits that alternate with credited ones took 76 s after their release. Release 0.3.0 credited 55,000 of them in 130 s.
 
 ## What stands in the way
 
