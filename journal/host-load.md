@@ -40,5 +40,5 @@ A meter that works for 0.5 ms each time would take 7% of a core. The nodes' own 
 
 - Time at a positive nice value counts as spare. That is wrong if those programs are in another cgroup or autogroup, where nice does not make them yield. The waits still show it.
 - Nodes inherit the supervisor's cores and cgroup. A limit on one node alone is not seen.
-- While the supervisor is paused, the measure and the turns' clock stand still. Once the turns are used up, no leader on that host probes or moves for speed. Elections are not affected.
+- While the supervisor is paused, the measure stands still. Turns follow the system's monotonic clock: on the meter's clock they ran out, and all eight sequencers of such a host then kept their roles without checkers.
 - The supervisor's own calls use a second such thread.

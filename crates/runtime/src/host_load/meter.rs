@@ -105,20 +105,20 @@ pub(crate) fn report_cpu_time() {
     let now_us = page.get_time_us();
     if now_us.abs_diff(REPORTED_AT_US.load(Relaxed)) >= SAMPLE_INTERVAL.as_micros() as u64 {
         REPORTED_AT_US.store(now_us, Relaxed);
-        let time_us = read_cpu_clock_us();
+        // Unlike `read_process_cpu_time`, this is one system call, and exact.
+        let time_us = read_clock_us(libc::CLOCK_PROCESS_CPUTIME_ID);
         page.add_node_cpu_time(
             time_us.saturating_sub(REPORTED_CPU_TIME_US.fetch_max(time_us, Relaxed)),
         );
     }
 }
 
-/// Unlike `read_process_cpu_time`, this is one system call, and exact.
-fn read_cpu_clock_us() -> u64 {
+pub(super) fn read_clock_us(clock_id: libc::clockid_t) -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is valid for the write. After a failure it stays zero.
     #[allow(unsafe_code)]
     unsafe {
-        libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time)
+        libc::clock_gettime(clock_id, &mut time)
     };
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
 }

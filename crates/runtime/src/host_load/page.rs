@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use memmap2::{MmapOptions, MmapRaw};
 
+use super::meter::read_clock_us;
 use super::{HostLoad, compute_decay};
 
 /// One sync's weight, in fixed point so that it can decay.
@@ -51,7 +52,11 @@ struct Fields {
 
 pub(super) const PAGE_BYTES: usize = size_of::<Fields>();
 
-pub struct HostPage(MmapRaw);
+pub struct HostPage {
+    mapping: MmapRaw,
+    /// Whether the meter may be in another process.
+    is_shared: bool,
+}
 
 fn load_number(field: &AtomicU64) -> f64 {
     f64::from_bits(field.load(Relaxed))
@@ -61,13 +66,15 @@ impl HostPage {
     /// Returns a page that no other process sees.
     pub fn create_private() -> Self {
         let mapping = MmapOptions::new().len(PAGE_BYTES).map_anon();
-        Self(mapping.expect("the process can map one page").into())
+        Self { mapping: mapping.expect("the process can map one page").into(), is_shared: false }
     }
 
     /// The size of `file` must be sealed.
     pub(super) fn map_file(file: &fs::File) -> io::Result<Self> {
         match file.metadata()?.len() {
-            length if length == PAGE_BYTES as u64 => Ok(Self(MmapRaw::map_raw(file)?)),
+            length if length == PAGE_BYTES as u64 => {
+                Ok(Self { mapping: MmapRaw::map_raw(file)?, is_shared: true })
+            }
             length => {
                 Err(io::Error::other(format!("it has {length} bytes, expected {PAGE_BYTES}")))
             }
@@ -79,7 +86,7 @@ impl HostPage {
         // lives. Every process accesses it only through these atomics, for which any bits are valid.
         #[allow(unsafe_code)]
         unsafe {
-            &*self.0.as_ptr().cast()
+            &*self.mapping.as_ptr().cast()
         }
     }
 
@@ -173,9 +180,10 @@ impl HostPage {
         duration: Duration,
         max_wait: Duration,
     ) -> Option<Duration> {
-        let fields = self.get_fields();
-        let (now_us, field) =
-            (fields.time_us.load(Relaxed), &fields.next_turn_times_us[turn as usize]);
+        // The meter's clock stops while its supervisor is paused, and the nodes still need turns.
+        let now_us =
+            if self.is_shared { read_clock_us(libc::CLOCK_MONOTONIC) } else { self.get_time_us() };
+        let field = &self.get_fields().next_turn_times_us[turn as usize];
         let mut next_time_us = field.load(Relaxed);
         loop {
             let wait = Duration::from_micros(next_time_us.saturating_sub(now_us));
@@ -208,6 +216,18 @@ mod tests {
         assert_eq!(reserve(HostTurn::Probe), Some(SECOND));
         page.set_time(100 * SECOND);
         assert_eq!([HostTurn::Probe; 3].map(reserve), waits[..3]);
+    }
+
+    #[test]
+    fn turn_in_a_shared_page_ends_without_a_meter() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(PAGE_BYTES as u64).unwrap();
+        let duration = Duration::from_millis(5);
+        for page in [(); 3].map(|()| HostPage::map_file(&file).unwrap()) {
+            let wait = page.reserve_turn(HostTurn::Probe, duration, Duration::ZERO);
+            assert_eq!(wait, Some(Duration::ZERO));
+            std::thread::sleep(2 * duration);
+        }
     }
 
     #[test]
