@@ -16,6 +16,9 @@ A payout's ids cover its payments, and not its invoices. So a finished name with
 The guards are looked up after the rows. In the other order, a run could miss the guards of a concurrent one and then find its rows.
 Test: `other_invoices_with_the_same_amounts_never_count_as_paid`.
 
+A tester, which was a model, ran 24 races of three files with other invoices, and sent SIGKILL to runs in half of them. Exactly one file paid each time. It found that a results file
+escapes an invoice such as `-`, and then conflicted with its own payout. The hash now ignores that escape.
+
 ## F5: a restore into a directory that nobody reads
 
 `restore` needs `--state-directory`, unless the replica's network has no hosts or its `data_directory` is absolute. The same mistake with the host's data directory,

@@ -75,3 +75,16 @@ The floor is 6.2 µs and 670 bytes for all nodes, on the Xeon. The chains alone 
 | Indexes and the LSM tree | 6.1 µs in the first profile, and unchanged |
 | Buffers are not pooled | Each stage allocates a few vectors for an epoch |
 | Blocks | They more than double the cost of the epochs that they hold |
+
+## Independent test
+
+A tester, which was a model, ran three hosts and three chains of release executables (`c33fe973` and `b6b4ceee`) against an exact ledger. It found no fault in the stored data.
+
+| Run | Checked |
+|---|---|
+| Five histories of local transfers, mints and withdrawals with up to 300 outputs; amounts of up to 128 bits; 186 or 3,606 tokens; up to 20% invalid signatures in a batch | Each result; balances, which often returned to zero; and for five wallets a chain, their paged lists and histories |
+| Four of them started on 0.3.0, and were killed under load and upgraded | Exports, histories, every third witness and sampled receipts kept their bytes. 0.3.0 reconciled the new exports, and the Python checker verified one chain's. |
+| Kills, each host's chain replicas wiped in turn, and a recovery to a cut of either release | The same. After a recovery a witness with claims differs; three runs checked that only its end, the retirement proofs, does. |
+| 0.3.0 started on the upgraded data | It refused, and changed no file of a replica |
+| SeaweedFS, in two runs, and paused in one | Old receipts were equal, or `UNAVAILABLE` during the pause |
+| An abandonment of nine epochs of both releases, twice | Only the operations that spent the forged credit were dropped, and the three archives were equal |
