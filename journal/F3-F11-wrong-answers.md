@@ -37,6 +37,9 @@ Every command sets `PR_SET_DUMPABLE` to 0 before it reads a file. A `coredump_fi
 under the unit's hard limit of 0. The price is that an unprivileged profiler or benchmark cannot read a node's `/proc/PID/io`, so one variable turns it off.
 Test: `a_command_that_aborts_while_it_reads_a_key_is_not_dumped`. No collector was run.
 
+It also hid the supervisor's descriptor of the host's measure, which no test showed, because they run as root. Under another user, all 15 nodes of a devnet got `EACCES`
+and each started its own meter. Nodes now inherit the descriptor. Test: `child_opens_the_page_without_the_descriptor_of_its_supervisor`.
+
 ## F8: a backup from before an upgrade
 
 Release 0.2.0 used log ids again after a recovery, and recorded none. So a restored log of that release cannot be shown to be a prefix of its peers', and the replica

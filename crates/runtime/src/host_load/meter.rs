@@ -14,7 +14,8 @@ use super::page::PAGE_BYTES;
 use super::run_queue::sample_thread_if_due;
 use super::{HostLoad, HostPage, SAMPLE_INTERVAL, compute_decay};
 
-/// The path of the supervisor's descriptor of the page, below `/proc`.
+/// The path of the inherited descriptor of the page. Only root can open the supervisor's own below `/proc`,
+/// because that process is not dumpable.
 const VARIABLE: &str = "BUTTONWOOD_HOST_PAGE";
 /// No multiple of a scheduler's tick, so that timers meet every phase of it.
 const TIMER_INTERVAL: Duration = Duration::from_micros(6_700);
@@ -43,7 +44,7 @@ impl HostMeter {
     /// Makes the process of `command` read this measure.
     pub fn share_with(&self, command: &mut Command) {
         if let Some(file) = &self.file {
-            command.env(VARIABLE, format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()));
+            command.env(VARIABLE, format!("/proc/self/fd/{}", file.as_raw_fd()));
         }
     }
 }
@@ -51,8 +52,8 @@ impl HostMeter {
 #[cfg(target_os = "linux")]
 fn create_shared_file() -> io::Result<Option<fs::File>> {
     use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
-    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
-    let file = fs::File::from(memfd_create("buttonwood-host", flags)?);
+    // Without `CLOEXEC`: a `pre_exec` hook that cleared it would make each spawn a `fork`.
+    let file = fs::File::from(memfd_create("buttonwood-host", MemfdFlags::ALLOW_SEALING)?);
     file.set_len(PAGE_BYTES as u64)?;
     fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(Some(file))
@@ -180,6 +181,17 @@ mod tests {
             thread::sleep(SAMPLE_INTERVAL / 5);
         }
         assert!(page.get_load().cpu_delay > Duration::ZERO);
+    }
+
+    #[test]
+    fn child_opens_the_page_without_the_descriptor_of_its_supervisor() {
+        let (meter, mut command) = (HostMeter::start().unwrap(), Command::new("sh"));
+        command.args(["-c", &format!("read line; test $(wc -c < ${VARIABLE}) = {PAGE_BYTES}")]);
+        meter.share_with(&mut command);
+        let mut child = command.stdin(std::process::Stdio::piped()).spawn().unwrap();
+        drop(meter);
+        // This closes the child's standard input first.
+        assert!(child.wait().unwrap().success());
     }
 
     #[test]
