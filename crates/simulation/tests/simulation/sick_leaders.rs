@@ -130,16 +130,23 @@ fn an_aggregator_leader_that_alone_cannot_reach_the_gateways_hands_over() {
 
 #[test]
 fn a_sequencer_that_alone_cannot_reach_the_gateways_hands_over() {
-    assert_leader_hands_over(GroupId::Chain(SOURCE), |cluster, machine| {
+    let mut cluster = assert_leader_hands_over(GroupId::Chain(SOURCE), |cluster, machine| {
         let gateways = cluster.list_machines(&[0, 1, 2, 3].map(NodeId::Gateway));
         cluster.simulation.block_links(&[machine], &gateways);
         cluster.simulation.block_links(&gateways, &[machine]);
+        assert_deadlines_met(cluster, "an idle sequencer without the gateways");
     });
+    cluster.simulation.heal_network();
+    // The call's 100 exits, and the transfer after the handover.
+    assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 101);
 }
 
 /// Requires that the leader of `group` hands over after `inject_fault` on its machine, and does not lead
 /// again. An idle sequencer probes nothing, so a client makes one call, whose receipt must meet the deadline.
-fn assert_leader_hands_over(group: GroupId, inject_fault: impl Fn(&mut Cluster, MachineId)) {
+fn assert_leader_hands_over(
+    group: GroupId,
+    inject_fault: impl Fn(&mut Cluster, MachineId),
+) -> Cluster {
     let mut cluster = start_cluster();
     let leader = cluster.wait_for_leader(group);
     // The probes' connections exist by then.
@@ -159,6 +166,7 @@ fn assert_leader_hands_over(group: GroupId, inject_fault: impl Fn(&mut Cluster, 
         assert!(withdrawal.as_ref().is_none_or(Task::is_finished));
     }
     assert_transfer_settles(&mut cluster);
+    cluster
 }
 
 #[test]
