@@ -48,3 +48,13 @@ a debug build, whose stack and code add a constant 0.44 MiB, so compare the slop
 | Now | 67 | 52 | 50 | 65 | 51 | Below the noise |
 
 At 4,000 chains, that part of the 12,000 replicas' memory falls from 103 GiB to 7. Two thirds of the rest are the listings of 4,000 tokens.
+
+## Independent test
+
+A model that did not write this ran each case once on real processes, and found no defect:
+
+- Eleven `replace-host` commands in an outdated copy were all refused. With only two replicas of one chain answering, the replacement caught up on all four of its chains.
+- Two rotations of the operator's key, with a host down and sequencers being killed. The returning replicas then formed quorums.
+- Sequencers were killed right after `list-token` and `admit-chain`, and the next transfers succeeded within a second.
+- Five crashes beside a dead peer skipped the gate. A rolled-back disk stayed behind it, also after two more crashes.
+- 240 calls after 35 s of idleness, and the command line of 0.3.0 on each replica's port.

@@ -34,3 +34,19 @@ show that. The benchmark's `read_slowly` fault did.
 ## Not measured
 
 The storm was not reproduced with the change: 1,500 chains need the whole machine.
+
+## Independent test
+
+A model that did not write this ran it on real processes, on a busy machine. In 60 planned handovers during which a replica was killed or paused, no call waited more than 5.6 s, and supply reconciled.
+Forty spinners on four cores moved none of 24 leaders. An idle sequencer that gateways could not reach answered its first call within 4.7 s.
+
+One host then lost every packet above 4,000 bytes in both directions, 20 s before the first call. Each figure is of one run:
+
+| The host's loopback | Release | Receipt for 100 outputs | Credit of 100 exits on an idle chain |
+|---|---|---|---|
+| Loses them too | 0.3.0 | 0.1 s | 25 s |
+| | Now | 5.2 s | 13 s |
+| Works | 0.3.0, with only incoming packets lost | None in 30 s | None in 40 s |
+| | Now | None in 30 s | 34 s |
+
+With a working loopback, the host's own gateway answers the probe, so the sequencer stays although no other gateway reaches it. That is open.

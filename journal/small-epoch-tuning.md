@@ -38,6 +38,9 @@ A worker that has not been idle for 4 ms resumes another. After 100 ms without t
 
 A blocked worker can strand two kinds of task: one in its LIFO slot, and one that has yielded. `no_suspension_strands_a_task` fails if either precaution is removed. Both depend on Tokio's scheduler, so that test guards its upgrades.
 
+An independent model's stress test of 3,844 runtimes, with one to four workers and frequent resumptions, stranded no task. **The cost:** a worker is resumed only between polls, so one poll of 500 ms on the only worker delayed a timer by as much.
+Plain Tokio did the same unless other tasks were ready.
+
 ## Pages
 
 Replicas start with a trim threshold of 256 KiB, so glibc returned each large epoch's memory and faulted it in again. From an epoch of 128 items the threshold is 16 MiB, until 5 s after the last.
