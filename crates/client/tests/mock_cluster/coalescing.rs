@@ -107,7 +107,12 @@ async fn cancelled_submissions_count_as_in_flight_until_their_merged_call_ends()
 async fn gateway_refuses_the_excess_itself_once_a_chain_is_overloaded() {
     let (server, mut calls) = (MockServer::start().await, JoinSet::new());
     let client = stall_calls(&server, &mut calls, 60).await.with_retry_policy(RetryPolicy::none());
-    server.rewrite_next_reply(|_| refuse_call(ErrorCode::Overloaded));
+    server.rewrite_next_reply(|_| {
+        Err(ApiError {
+            is_chain_overloaded: true,
+            ..ApiError::new(ErrorCode::Overloaded, "injected")
+        })
+    });
     for _ in 0..3 {
         let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
         assert_eq!(client.submit(signed).await.unwrap_err().code, ErrorCode::Overloaded);
