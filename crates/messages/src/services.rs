@@ -101,6 +101,12 @@ impl Service for ChainService {
         }
     }
 
+    /// Otherwise one long wait would hold the bytes of its batch's refused and answered calls, and those
+    /// could fill the connection of all the gateway's clients.
+    fn is_charged_by_handler(call: &ClientRequest) -> bool {
+        matches!(call.request, ChainRequest::CallBatch(_))
+    }
+
     fn get_series_key(call: &ClientRequest) -> Option<u128> {
         let ChainRequest::ContinueTransfers(ContinueTransfers(poll)) = &call.request else {
             return None;

@@ -60,6 +60,12 @@ pub trait Service: 'static {
     ) {
     }
 
+    /// Whether the handler's future charges `request` to a budget of its own when it starts. From then on,
+    /// `request` counts only 512 bytes toward [`Self::MAX_IN_FLIGHT_BYTES`].
+    fn is_charged_by_handler(_request: &Self::Request) -> bool {
+        false
+    }
+
     /// Identifies a long poll that may be part of a series. Equal keys ask for the same data.
     fn get_series_key(_request: &Self::Request) -> Option<u128> {
         None

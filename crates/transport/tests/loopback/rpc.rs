@@ -99,6 +99,43 @@ async fn running_requests_are_bounded_and_the_server_is_not_declared_dead() {
     assert_eq!(calls.join_all().await, vec![Ok(true); 20]);
 }
 
+/// As [`Bytes`], with a handler that charges each request.
+struct ChargedBytes;
+
+impl Service for ChargedBytes {
+    const ID: u8 = <Bytes>::ID;
+    const NAME: &str = <Bytes>::NAME;
+    type Request = Vec<u8>;
+    type Response = Vec<u8>;
+    const MAX_REQUEST_BYTES: usize = <Bytes>::MAX_REQUEST_BYTES;
+    const MAX_RESPONSE_BYTES: usize = <Bytes>::MAX_RESPONSE_BYTES;
+    const MAX_IN_FLIGHT_BYTES: usize = <Bytes>::MAX_IN_FLIGHT_BYTES;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        <Bytes>::is_allowed(client, server)
+    }
+
+    fn is_charged_by_handler(_: &Vec<u8>) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn running_requests_that_their_handler_charges_do_not_block_the_connection() {
+    const CALL_COUNT: usize = 20;
+    let (_, client, server) = start_pair().await;
+    let barrier = std::sync::Arc::new(tokio::sync::Barrier::new(CALL_COUNT));
+    tokio::spawn(serve_rpc::<ChargedBytes>(&server, move |_, request: Vec<u8>| {
+        let (barrier, response) = (barrier.clone(), request[..8].to_vec());
+        async move {
+            barrier.wait().await;
+            response
+        }
+    }));
+    let calls = spawn_calls(&RpcClient::new(&client, SERVER), CALL_COUNT as u64, 1 << 20);
+    assert_eq!(calls.join_all().await, vec![Ok(true); CALL_COUNT]);
+}
+
 #[tokio::test]
 async fn responses_above_the_send_queue_limit_are_discarded() {
     let (_, client, server) = start_pair().await;
