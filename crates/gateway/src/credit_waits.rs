@@ -8,7 +8,7 @@ use buttonwood_api::field::{check_length, decode_field, encode_field};
 use buttonwood_api::limits::MAX_REQUEST_WAITS;
 use buttonwood_api::proto;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::credit_waits::{WaitForCredits, WaitOutcome};
+use buttonwood_messages::credit_waits::{MAX_CREDIT_WAIT, WaitForCredits, WaitOutcome};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, ClaimReceipt, Exit};
 use futures::{Stream, StreamExt, stream};
@@ -87,7 +87,8 @@ impl Gateway {
     ) -> CallResult<Vec<(usize, ExitOutcome)>> {
         let Permit { client, chain, .. } = *permit;
         let reply = loop {
-            let min_end_time = Instant::now() + MIN_REGISTRATION_TIME;
+            let start_time = Instant::now();
+            let min_end_time = start_time + MIN_REGISTRATION_TIME;
             let end_time = deadline.max(min_end_time);
             let exits = pending.iter().map(|(_, exit)| *exit).collect();
             let call = WaitForCredits { exits, reports_holds };
@@ -95,7 +96,16 @@ impl Gateway {
             let reply = timeout_at(end_time + REPLY_TIMEOUT, call).await.map_err(|_| {
                 let message = format!("chain {chain} did not answer a wait for credits in time");
                 ApiError::new(ErrorCode::Unavailable, message)
-            })??;
+            })?;
+            // The next sequencer starts the chain's wait anew, so after a failover the call can time out.
+            let has_timed_out = |error: &proto::Error| {
+                error.code == ErrorCode::Unavailable.get_name()
+                    && (start_time + MAX_CREDIT_WAIT..deadline).contains(&Instant::now())
+            };
+            if reply.as_ref().is_err_and(has_timed_out) {
+                continue;
+            }
+            let reply = reply?;
             if !reply.is_empty() || Instant::now().max(min_end_time) >= deadline {
                 break reply;
             }

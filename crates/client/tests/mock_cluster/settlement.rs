@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_api::proto;
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest, ExitStatus, OperationStatus};
-use buttonwood_client::messages::credit_waits::WaitOutcome;
+use buttonwood_client::messages::credit_waits::{MAX_CREDIT_WAIT, WaitOutcome};
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
 use buttonwood_gateway::GatewaySettings;
@@ -75,6 +75,31 @@ async fn wait_is_registered_again_after_its_destination_was_unavailable() {
     let (status, credit) =
         tokio::join!(client.submit_and_wait(signed.clone()), deliver_output(&server, &signed, 3));
     assert_eq!(get_outputs(status.unwrap()), [OutputStatus::Settled(credit)]);
+}
+
+#[tokio::test]
+async fn long_wait_for_credits_outlasts_a_registration_that_timed_out_after_a_failover() {
+    let server = MockServer::start().await;
+    let client = server.connect().await;
+    let receipt = withdraw_once(&client, 0).await.unwrap();
+    let request = proto::WaitForCreditsRequest {
+        exits: vec![encode(&receipt.get_exits()[0]).into()],
+        timeout_ms: Some(60_000),
+    };
+    let stub = connect_stub(&server);
+    let wait = async {
+        let mut stream = stub.wait_for_credits(request).await.unwrap();
+        stream.message().await.unwrap().unwrap().to_owned_message()
+    };
+    let fail_and_claim = async {
+        wait_for_registrations(&server, 1).await;
+        tokio::time::sleep(MAX_CREDIT_WAIT).await;
+        server.lock_state().wait_replies.push_back(refuse_call(ErrorCode::Unavailable));
+        client.claim_output(&receipt, 0).await.unwrap();
+    };
+    let (response, ()): (proto::WaitForCreditsResponse, _) = tokio::join!(wait, fail_and_claim);
+    assert_eq!((response.credit_groups.len(), response.failures), (1, Vec::new()));
+    assert_eq!(count_waits(&server), 2);
 }
 
 #[tokio::test]
