@@ -44,3 +44,12 @@ A `timeout_ms` above the limit is capped and not refused, because `INVALID_ARGUM
 The [measurements](shared-chain-stream.md#measurements) compare waiting with polling.
 
 **Limit.** A policy that starts to hold an exit during a wait is reported only at the timeout, or when the long poll is renewed after 10 s.
+
+## Independent test
+
+A tester, which was a model, ran waits with altered exits, deadlines, failovers, stalled chains and greedy clients against real processes. It also ran the history checker, and the command line and TypeScript SDK of 0.3.0.
+No answer was wrong. It found two faults:
+
+- **A failover over 6 s into a poll ended `WaitForCredits` at 16 s,** whatever its timeout, because the next sequencer starts the poll's 10 s anew. The gateway now registers such a wait again.
+- **A greedy client stalled a gateway's connection to a chain.** The transport held a batch's bytes until its last call ended, also those of refused calls. About 200 cancelled waits of 1,000 exits a second, between
+  small long waits from other addresses, made another client's withdrawal time out after 16 s. A running batch now counts only toward the chain's own budgets, which refuse instead of blocking.
