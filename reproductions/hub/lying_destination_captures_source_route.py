@@ -21,6 +21,7 @@ import h2.events
 from harness import BINARY, IS_CONTROL, log, run_test
 from lying_replica import (
     DEFAULT_POLICY,
+    ERROR_SUFFIX,
     GET_CLAIM_POLICY,
     GET_EXIT_STATUS,
     OK,
@@ -45,7 +46,7 @@ def answer_call(variant, fields):
         count = int.from_bytes(fields[4:8], "little")
         return OK + struct.pack(f"<BI{count}II", variant, count, *range(count), 0)
     if variant == GET_EXIT_STATUS and not IS_CONTROL:
-        return b"\0\0" + bytes(4) + b"\1\0"
+        return b"\0\0" + bytes(4) + b"\1\0" + ERROR_SUFFIX
 
 
 class PublicPort(socketserver.BaseRequestHandler):

@@ -5,9 +5,9 @@ chain 0, and its other output is credited on chain 1. With --control, the member
 """
 
 from harness import IS_CONTROL, log, require, run_test
-from lying_replica import GET_EXIT_STATUS, admit_member, start_replicas
+from lying_replica import ERROR_SUFFIX, GET_EXIT_STATUS, admit_member, start_replicas
 
-EXPIRED_ERROR = b"\0" + bytes([17]) + bytes(4) + b"\0"
+EXPIRED_ERROR = b"\0" + bytes([17]) + bytes(4) + b"\0" + ERROR_SUFFIX
 
 
 def test_status(network):

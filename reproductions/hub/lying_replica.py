@@ -8,14 +8,17 @@ import tomllib
 from nacl.signing import SigningKey
 from node_tls import TlsStream
 
-NODE_PROTOCOL_VERSION, CHAIN_SERVICE_ID = 3, 18
+NODE_PROTOCOL_VERSION, CHAIN_SERVICE_ID = 4, 18
 PING, PONG, REQUEST, RESPONSE, SERIES_REQUEST = 0, 1, 4, 5, 8
 OK = b"\1"
 # Variant indexes of ChainRequest and ChainReply.
 SUBMIT_CLAIM, GET_EXIT_STATUS, READ_EPOCHS, LIST_EXIT_POSITIONS = 1, 3, 8, 12
-GET_CLAIM_POLICY, GET_DELIVERY_REPORT, PROVE_CREDITS = 20, 24, 29
-UNAVAILABLE_ERROR = b"\0" + b"\0" + bytes(4) + b"\0"
-EMPTY_DELIVERY_REPORT = OK + bytes([GET_DELIVERY_REPORT]) + bytes(4 + 8 + 2 + 4 + 4 + 4)
+GET_CLAIM_POLICY, GET_DELIVERY_REPORT, PROVE_CREDITS, CALL_BATCH = 20, 24, 29, 35
+# The last fields of ApiError: retry_after_ms and is_chain_overloaded.
+ERROR_SUFFIX = bytes(2 + 1)
+UNAVAILABLE_ERROR = b"\0" + b"\0" + bytes(4) + b"\0" + ERROR_SUFFIX
+EMPTY_DELIVERY_REPORT = OK + bytes([GET_DELIVERY_REPORT]) + bytes(2 + 4)
+BATCHED_CALL_HEADER = struct.Struct("<QII")
 DEFAULT_POLICY = OK + struct.pack("<BQIBI", GET_CLAIM_POLICY, 0, 0, 0, 0)
 
 
@@ -45,6 +48,21 @@ def load_identity(config_file):
     return config, key, records[record_offset : key_offset + 32 + 64]
 
 
+def build_response(request, answer_call):
+    """Returns the encoded response to the encoded ChainRequest `request`. A CallBatch gets all its replies at once."""
+    variant, fields = request[0], request[1:]
+    if variant != CALL_BATCH:
+        default = EMPTY_DELIVERY_REPORT if variant == GET_DELIVERY_REPORT else UNAVAILABLE_ERROR
+        return answer_call(variant, fields) or default
+    response, offset = OK + bytes([CALL_BATCH]) + fields[:4], 4
+    for call_index in range(int.from_bytes(fields[:4], "little")):
+        _client_id, _timeout_ms, length = BATCHED_CALL_HEADER.unpack_from(fields, offset)
+        offset += BATCHED_CALL_HEADER.size + length
+        reply = build_response(fields[offset - length : offset], answer_call)
+        response += struct.pack("<HI", call_index, len(reply)) + reply
+    return response
+
+
 async def serve_replica(config_file, answer_call):
     config, key, record = load_identity(config_file)
     hello = struct.pack("<H", NODE_PROTOCOL_VERSION) + OK + bytes.fromhex(config["network"]) + record
@@ -61,9 +79,8 @@ async def serve_replica(config_file, answer_call):
                 if kind == PING:
                     stream.write_frame(PONG, 0, b"")
                 elif kind in (REQUEST, SERIES_REQUEST):
-                    variant = payload[8]  # after the client id
-                    default = EMPTY_DELIVERY_REPORT if variant == GET_DELIVERY_REPORT else UNAVAILABLE_ERROR
-                    stream.write_frame(RESPONSE, call_id, answer_call(variant, payload[9:]) or default)
+                    request = payload[8:]  # after the client id
+                    stream.write_frame(RESPONSE, call_id, build_response(request, answer_call))
                 await writer.drain()
         except (OSError, asyncio.IncompleteReadError):
             pass

@@ -1,6 +1,6 @@
 """P5, ISO-1, ISO-2: a member's reply of under 64 MiB takes gigabytes of a gateway's memory, and stalls its other calls.
 
-The member answers ReadEpochs for its own chain with another reply variant: a list of 7-byte errors. The gateway decodes it
+The member answers ReadEpochs for its own chain with another reply variant: a list of 10-byte errors. The gateway decodes it
 before it compares the variant. With --control, the reply has the same size but holds one byte string.
 """
 
