@@ -23,8 +23,10 @@ const OPERATOR: &str = "operator --deployment .";
 fn build_example() {
     let directory = Path::new(EXECUTABLE).parent().unwrap();
     let profile = directory.file_name().unwrap().to_str().unwrap().replace("debug", "dev");
-    let is_kept =
-        |name: &str| !name.starts_with("CARGO_PKG_") && !name.starts_with("CARGO_MANIFEST_");
+    // Cargo sets these variables for this test. The build script of `ring` watches them, so they would
+    // rebuild it and all that depends on it.
+    let prefixes = ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"];
+    let is_kept = |name: &str| !prefixes.iter().any(|prefix| name.starts_with(prefix));
     let status = Command::new(env!("CARGO"))
         .env_clear()
         .envs(std::env::vars().filter(|(name, _)| is_kept(name)))
