@@ -31,6 +31,18 @@ in a row, a second apart, while the leader keeps failing. Gateways that run in b
 Counting redirects made `request_leader_ping` read the replica's role. The aggregator called it while it held that role's read lock, so with a change of role in between, a follower hung for good. The simulation has one thread and cannot
 show that. The benchmark's `read_slowly` fault did.
 
+## Open links hid lost relayers
+
+The symptom for the relayers was a failed dial. Pushed delivery keeps each link open for up to 17 s without an answer, so a sequencer that lost
+every relayer dialed none in that time. The benchmark's `sick-sequencers` showed it: that chain's p99 was 12.2 and 12.8 s for a fault of 12 s.
+The simulation's test only required a handover within 35 s.
+
+A sequencer now also suspects the relayers if none has sent anything for 0.9 s after a push, or after it has reported missing exits. The second
+case covers a chain that only receives. A shorter keepalive was rejected, because every idle chain would pay for it.
+
+With the cut on a chain that only receives, the slowest transfer took 5.2 s in two runs of a debug build, beside 6.5 s for release 0.3.0 at the same time.
+It took 11.2 s in one run that shared 12 cores with about eight other clusters. Congestion lengthens the symptom and adds a round of probes.
+
 ## Not measured
 
 The storm was not reproduced with the change: 1,500 chains need the whole machine.

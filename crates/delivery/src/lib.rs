@@ -12,6 +12,7 @@ mod monitor;
 mod ports;
 mod publisher;
 mod ranges;
+mod relayer_silence;
 mod shared_state;
 mod subscriber;
 pub mod wire;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::publisher::Publisher;
 use crate::subscriber::{NoticeQueue, RELAYER_EXCLUSION, Subscriber};
 use crate::wire::{
-    AddressedMessage, DeliveryService, RouterMessage, RouterRequest, Subscription,
+    AddressedMessage, DeliveryService, PeerMessage, RouterMessage, RouterRequest, Subscription,
     TARGET_MESSAGE_BYTES,
 };
 use crate::{ClaimSink, DeliveryMonitor, get_own_chain};
@@ -130,6 +130,17 @@ impl Senders {
 
 fn is_relayer(node: &NodeId) -> bool {
     matches!(node, NodeId::Relayer(_))
+}
+
+/// A push causes a receipt, and a report of missing exits causes their bundles.
+fn causes_relayer_message(request: &RouterRequest) -> bool {
+    match request {
+        RouterRequest::Push { .. } => true,
+        RouterRequest::Send { messages, .. } => {
+            messages.iter().any(|it| matches!(it.message, PeerMessage::Missing(..)))
+        }
+        _ => false,
+    }
 }
 
 pub(crate) struct Links<'a, S> {
@@ -322,6 +333,9 @@ impl<'a, S: ClaimSink> Links<'a, S> {
             sender.send(&RouterRequest::Subscribe(subscription.unwrap_or_default())).await?;
             loop {
                 while let Some(request) = self.senders.take_request(router)? {
+                    if causes_relayer_message(&request) {
+                        self.monitor.relayer_silence.lock().record_request(Instant::now());
+                    }
                     sender.send(&request).await?;
                     if policies.has_changed().unwrap_or(false) {
                         wakeup.notify_one();
@@ -346,6 +360,9 @@ impl<'a, S: ClaimSink> Links<'a, S> {
     ) -> Result<Infallible, LinkError> {
         loop {
             let RouterMessage { receipt_count, mut items } = receiver.receive().await?;
+            if is_relayer(&router) {
+                self.monitor.relayer_silence.lock().record_message();
+            }
             let cost = self.subscriber.take_items(router, &mut items, notices);
             self.publisher.handle_items(router, receipt_count, items);
             throttle.charge_cost(MESSAGE_OVERHEAD_CREDIT + cost).await;

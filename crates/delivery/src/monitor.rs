@@ -15,6 +15,7 @@ use buttonwood_protocol::{Certificate, ClaimBundle, Height};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::relayer_silence::RelayerSilence;
 use crate::wire::SourceDurations;
 use crate::{CertifiedExits, MAX_RELAYER_OUTAGE};
 
@@ -37,6 +38,7 @@ pub struct DeliveryMonitor {
     epochs: Mutex<VecDeque<EpochTimes>>,
     /// Since when the running sequencer has had no relayer, and whether that was logged.
     relayer_outage: Mutex<Option<(Instant, bool)>>,
+    pub(crate) relayer_silence: Mutex<RelayerSilence>,
     publisher: Mutex<Option<Weak<dyn PublisherStatus>>>,
     total_time: DurationHistogram,
     stage_times: [DurationHistogram; STAGES.len()],
@@ -77,6 +79,7 @@ impl Default for DeliveryMonitor {
         Self {
             epochs: Mutex::default(),
             relayer_outage: Mutex::default(),
+            relayer_silence: Mutex::default(),
             publisher: Mutex::default(),
             total_time: DurationHistogram::new(&TOTAL_BOUNDS_MS),
             stage_times: STAGES.map(|_| DurationHistogram::new(&STAGE_BOUNDS_MS)),
@@ -140,6 +143,12 @@ impl DeliveryMonitor {
     /// Returns for how long the sequencer has had no relayer. Meaningful only while one runs.
     pub fn get_relayer_outage(&self) -> Option<Duration> {
         self.relayer_outage.lock().map(|(time, _)| time.elapsed())
+    }
+
+    /// Returns for how long the sequencer has awaited a receipt or a missing bundle, without a message
+    /// from any relayer.
+    pub fn get_relayer_silence(&self) -> Duration {
+        self.relayer_silence.lock().get_duration(Instant::now())
     }
 
     /// Returns true once in each outage that exceeds [`MAX_RELAYER_OUTAGE`].

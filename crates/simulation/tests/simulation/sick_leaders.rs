@@ -239,6 +239,22 @@ fn sequencers_without_a_common_relayer_hand_over() {
     assert_transfer_settles(&mut cluster);
 }
 
+/// The links to the relayers stay open for up to 17 s, which must not delay the handover.
+#[test]
+fn a_transfer_meets_its_deadline_from_the_moment_that_a_sequencer_loses_the_relayers() {
+    for chain in [SOURCE, DESTINATION] {
+        let mut cluster = start_cluster();
+        measure_withdrawal_ms(&mut cluster, 1);
+        cluster.simulation.run_for(SECOND);
+        let leader = cluster.wait_for_leader(GroupId::Chain(chain));
+        let mut relayers = cluster.list_servers();
+        relayers.retain(|node| matches!(node, NodeId::Relayer(_)));
+        cut_links(&mut cluster, &[leader], &relayers);
+        assert_transfer_settles(&mut cluster);
+        assert_ne!(cluster.wait_for_leader(GroupId::Chain(chain)), leader);
+    }
+}
+
 #[test]
 fn a_failure_that_all_replicas_share_moves_no_leader_even_when_it_ends() {
     for outage_ms in [5_000, 5_300, 5_600, 20_000] {
