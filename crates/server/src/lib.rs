@@ -4,9 +4,12 @@
 //! node.toml ─▶ LoadedNode::load ─▶ run_node ─▶ start_role
 //! ```
 
+#![allow(unexpected_cfgs, reason = "`.cargo/config.toml` sets `tokio_unstable`")]
+
 pub mod addresses;
 pub mod backup;
 pub mod config;
+#[cfg(tokio_unstable)]
 mod elastic_workers;
 pub mod error;
 pub mod files;
