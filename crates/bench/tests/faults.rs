@@ -181,6 +181,16 @@ fn a_history_of_batched_claims_is_checked_and_a_window_reports_each_cost() {
 }
 
 #[test]
+fn a_power_loss_during_a_replacement_loses_nothing_acknowledged() {
+    let workspace = generate_trace("peak", 6);
+    let faults = "time_ms,action,target,duration_ms,argument
+        500,replace_replica,1,3000,role=follower
+        2500,power_loss,all,500,";
+    workspace.write_file("trace/faults.csv", faults);
+    run_trace(&workspace, "adaptive");
+}
+
+#[test]
 fn faults_apply_to_all_chains_to_nodes_that_are_down_and_without_an_end() {
     let workspace = generate_trace("peak", 8);
     let faults = "time_ms,action,target,duration_ms,argument

@@ -39,7 +39,7 @@ pub struct LoadedNode {
     pub credential: SecretKey,
     pub signing_keys: Vec<SecretKey>,
     object_store: Option<Arc<S3Store>>,
-    genesis_file: Arc<GenesisFile>,
+    genesis_file: Option<Arc<GenesisFile>>,
     unlisted_local_replica_count: u64,
     former_addresses: FormerAddresses,
     registry: Registry,
@@ -157,7 +157,7 @@ impl LoadedNode {
         let (genesis, genesis_file) =
             file.read_named_file("genesis_file", &config.genesis_file, |path| {
                 let genesis_file = GenesisFile::open(path)?;
-                Ok((genesis_file.read_genesis(Some(network))?, Arc::new(genesis_file)))
+                Ok((genesis_file.read_genesis(Some(network))?, Some(Arc::new(genesis_file))))
             })?;
         let (mut records, unlisted_local_replica_count) =
             file.read_named_file("node_records_file", &config.node_records_file, |path| {
@@ -349,6 +349,11 @@ impl LoadedNode {
         endpoint
     }
 
+    /// Keeps the genesis in memory instead, so that this value does not prevent an unmount.
+    pub fn close_genesis_file(self) -> Self {
+        Self { genesis_file: None, ..self }
+    }
+
     /// Starts listening on `listen_address`.
     pub async fn create_context(&self, host: Host) -> Result<NodeContext, ConfigError> {
         let (network, scope) = (self.config.network, RecordScope::from_node(self.config.node));
@@ -360,10 +365,11 @@ impl LoadedNode {
         let (record, credential) = (self.own_record.clone(), self.credential.clone());
         let endpoint =
             Endpoint::new(host, network, self.genesis.operator_key, record, credential, directory);
-        let file = self.genesis_file.clone();
-        let genesis = match scope {
-            RecordScope::Network => GenesisSource::InMemory(Arc::new(self.genesis.clone())),
-            RecordScope::Chain(_) => GenesisSource::from_reader(move || {
+        let genesis = match (scope, self.genesis_file.clone()) {
+            (RecordScope::Network, _) | (_, None) => {
+                GenesisSource::InMemory(Arc::new(self.genesis.clone()))
+            }
+            (RecordScope::Chain(_), Some(file)) => GenesisSource::from_reader(move || {
                 file.read_genesis(Some(network)).map_err(|error| error.to_string())
             }),
         };

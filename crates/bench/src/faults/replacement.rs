@@ -118,7 +118,7 @@ impl Injection<'_> {
         let deployment = self.cluster.get_deployment();
         let old = OldReplica {
             party: resolve_node(deployment, node).0,
-            loaded: deployment.load_node(node)?,
+            loaded: deployment.load_node(node)?.close_genesis_file(),
             operator: Operator::new(&Deployment::open(deployment.get_root())?)?,
         };
         let public_address =

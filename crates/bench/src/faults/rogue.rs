@@ -255,7 +255,8 @@ pub(super) async fn start_lying(
         send_filler_transfer(context, chain, fault.time_ms);
     }
     let replica = NodeId::Replica { group: GroupId::Chain(chain), index: 0 };
-    let mut liar = Liar::connect(context.cluster.get_deployment().load_node(replica)?).await?;
+    let node = context.cluster.get_deployment().load_node(replica)?.close_genesis_file();
+    let mut liar = Liar::connect(node).await?;
     loop {
         match liar.send_lie(lie, duration).await {
             Err(RogueError::Violation(description)) => {
