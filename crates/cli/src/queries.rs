@@ -7,7 +7,7 @@ use buttonwood_client::messages::chain::{Balances, MAX_BATCH_WALLETS};
 use buttonwood_client::messages::listing::MAX_PAGE_ITEMS;
 use buttonwood_client::{ApiError, Client, ErrorCode, TransferQuery};
 use buttonwood_input::parse_token;
-use buttonwood_protocol::{Address, Amount, ChainId, Height, TransferId, encode};
+use buttonwood_protocol::{Address, Amount, ChainId, Height, LedgerBatch, TransferId, encode};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
@@ -118,19 +118,20 @@ async fn get_balances(
     Ok(json!({ "chain": chain.0, "height": balances.height.0, "balances": Vec::from_iter(rows) }))
 }
 
-/// For more balances than one reply holds. It fails unless all pages have the same height.
+/// For more balances than one reply holds. It fails if an epoch between two pages may have changed one.
 async fn collect_balance_pages(
     client: &Client,
     chain: ChainId,
     addresses: &[Address],
 ) -> Result<Balances, Failure> {
     let mut balances = Balances { height: Height(0), wallets: vec![Vec::new(); addresses.len()] };
-    let mut first_height = None;
+    let mut last_height = None;
     for (address, holdings) in addresses.iter().zip(&mut balances.wallets) {
         let mut next = Some(PageRequest { size: Some(MAX_PAGE_ITEMS as u32), token: None });
         while let Some(request) = next {
             let (page, height) = client.list_balances(chain, *address, &request).await?;
-            if *first_height.get_or_insert(height) != height {
+            let previous_height = last_height.replace(height).unwrap_or(height);
+            if !has_only_empty_epochs(client, chain, previous_height, height).await? {
                 let message = format!(
                     "the balances exceed one reply, and chain {chain} reached height {height} \
                      between their pages; pass fewer addresses, or --token"
@@ -142,6 +143,24 @@ async fn collect_balance_pages(
         }
     }
     Ok(balances)
+}
+
+/// Returns whether `end` follows `start` through epochs without an operation or a credit, such as an
+/// idle chain seals every few seconds.
+async fn has_only_empty_epochs(
+    client: &Client,
+    chain: ChainId,
+    start: Height,
+    end: Height,
+) -> Result<bool, ApiError> {
+    let empty_hash = LedgerBatch::new(&[]).compute_ledger_hash();
+    for height in (start.next().0..=end.0).map(Height) {
+        let header = &client.get_certificate(chain, Some(height)).await?.header;
+        if header.claim_count > 0 || header.ledger_hash != empty_hash {
+            return Ok(false);
+        }
+    }
+    Ok(start <= end)
 }
 
 async fn get_certificate(
