@@ -47,7 +47,17 @@ an earlier day and other machines, so they are no controlled comparison.
 | | Now | 1,296; **8,233** | 159 | 3.0 | |
 
 [2,000 chains](aggregator-under-thousands-of-chains.md) pass with a p99 of 12.5 s. Further figures of the baseline: 300 idle chains use 1.4 cores and 2.4 GiB. On 60 chains and 6 cores, 4,000 unary
-clients have a p99 of 1.9 s at 6,000 transfers/s, and miss a deadline at 12,000. The new build was not measured in those two.
+clients have a p99 of 1.9 s at 6,000 transfers/s, and miss a deadline at 12,000.
+
+The new build ran each of these once, with notable CPU wait on the host, and passed every check:
+
+| Load | Result |
+|---|---|
+| 300 idle chains | 0.93 cores and 1.6 GiB |
+| 4,000 unary clients, 6,000 transfers/s | **p99 12.4 s**, worse than the baseline. The gateway used 2.07 cores, against 1.30. |
+| 4,000 unary clients, 12,000 transfers/s | p99 31.6 s, with every transfer settled and no missed deadline. The two unary runs shared a machine, on separate cores. |
+| `slow-host` | p99 969 ms in the window, against 395 ms in `hosts-baseline`, with 20 handovers |
+| `zone-partition`, 6 hosts | p99 2.2 s during the partition, with no missed deadline |
 
 ## A regression on a saturated machine
 
