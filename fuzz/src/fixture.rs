@@ -31,6 +31,7 @@ fn list_operations(network: NetworkId, epoch_index: u8) -> Vec<SignedOperation> 
         token: TOKEN,
         amount,
         claim_mode,
+        reference: None,
     };
     let outputs = [(2, ClaimMode::Manual), (0, ClaimMode::Automatic)].map(build_output).into();
     let operation = match epoch_index {
@@ -44,8 +45,14 @@ fn list_operations(network: NetworkId, epoch_index: u8) -> Vec<SignedOperation> 
     ];
     let sign_action = |(index, action)| {
         let transfer_id = TransferId([3 * epoch_index + index; 16]);
-        Operation { chain: ChainId(CHAIN), transfer_id, valid_until_ms: u64::MAX, action }
-            .sign(network, &derive_key("wallet", 0))
+        Operation {
+            chain: ChainId(CHAIN),
+            transfer_id,
+            valid_until_ms: u64::MAX,
+            action,
+            guard: None,
+        }
+        .sign(network, &derive_key("wallet", 0))
     };
     (0..).zip(actions).map(sign_action).collect()
 }

@@ -61,9 +61,8 @@ fn to_rpc_code(code: ErrorCode) -> RpcCode {
         UnknownChain | UnknownToken | NotFound => RpcCode::NotFound,
         TransferIdConflict | TokenExists => RpcCode::AlreadyExists,
         PermissionDenied => RpcCode::PermissionDenied,
-        InsufficientBalance | Expired | RefusedByPolicy | SupplyCapExceeded => {
-            RpcCode::FailedPrecondition
-        }
+        InsufficientBalance | Expired | RefusedByPolicy | SupplyCapExceeded | UpgradeRequired
+        | PreconditionFailed => RpcCode::FailedPrecondition,
         _ => RpcCode::InvalidArgument,
     }
 }

@@ -6,7 +6,9 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use buttonwood_messages::check_length;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Address, Amount, ChainId, Height, ParseError, decode, encode};
+use buttonwood_protocol::{
+    Address, Amount, ChainId, Height, ParseError, Reference, decode, encode,
+};
 use bytes::Bytes;
 
 pub fn refuse_field(name: &str, cause: impl Display) -> ApiError {
@@ -81,4 +83,13 @@ pub fn decode_optional_field<T: BorshDeserialize>(
 
 pub fn encode_field(value: &impl BorshSerialize) -> Bytes {
     encode(value).into()
+}
+
+/// The empty string stands for no reference.
+pub fn parse_reference(name: &str, text: &str) -> Result<Option<Reference>, ApiError> {
+    Reference::parse_optional(text).map_err(|error| refuse_field(name, error))
+}
+
+pub fn describe_reference(reference: Option<&Reference>) -> String {
+    reference.map_or("", Reference::as_str).to_owned()
 }

@@ -11,6 +11,7 @@ mod network_status;
 mod operation;
 mod readable;
 mod transfer_status;
+mod wallet_record;
 
 pub use error::{convert_connect_error, read_connect_error, to_connect_error};
 pub use health::{ChainProblem, NetworkHealth, ProblemKind, ReplicaReports};

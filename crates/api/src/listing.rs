@@ -181,6 +181,7 @@ impl TryFrom<&proto::UnclaimedTransfer> for UnclaimedTransfer {
             amount: parse_amount("amount", &exit.amount)?,
             transfer_id: parse_text("transfer_id", &exit.transfer_id)?,
             claim_mode: parse_claim_mode(exit.claim_mode)?,
+            reference: None,
         };
         Ok(Self {
             source,

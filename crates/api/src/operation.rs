@@ -2,16 +2,17 @@
 
 use buffa::EnumValue;
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
+use buttonwood_protocol::limits::{MAX_RECORD_CHANGES, MAX_WITHDRAWAL_OUTPUTS};
 use buttonwood_protocol::{
     Action, ClaimMode, Operation, Output, Signature, SignedOperation, TokenOperation, WalletKey,
 };
 
 use crate::field::{
-    check_length, decode_field, nest_error, parse_address, parse_amount, parse_chain, parse_text,
-    refuse_field, require_field,
+    check_length, decode_field, describe_reference, nest_error, parse_address, parse_amount,
+    parse_chain, parse_reference, parse_text, refuse_field, require_field,
 };
 use crate::proto;
+use crate::wallet_record::{describe_guard, parse_guard};
 
 pub(crate) fn describe_claim_mode(claim_mode: ClaimMode) -> EnumValue<proto::ClaimMode> {
     match claim_mode {
@@ -35,6 +36,7 @@ fn parse_output(output: &proto::Output) -> Result<Output, ApiError> {
         token: parse_text("token", &output.token)?,
         amount: parse_amount("amount", &output.amount)?,
         claim_mode: parse_claim_mode(output.claim_mode)?,
+        reference: parse_reference("reference", &output.reference)?,
     })
 }
 
@@ -49,9 +51,13 @@ fn parse_signature(
     Ok((WalletKey::Ed25519(key), parse_text("signature.value", &signature.value)?))
 }
 
-/// Parses a request type from the four fields that all operations have, and its own action.
+/// Parses a request type from the four fields that all operations have, and its own action
+/// and guard.
 macro_rules! define_parser {
     ($type:ty, |$request:ident| $action:expr) => {
+        define_parser!($type, |$request| $action, None);
+    };
+    ($type:ty, |$request:ident| $action:expr, $guard:expr) => {
         impl TryFrom<&$type> for SignedOperation {
             type Error = ApiError;
 
@@ -60,6 +66,7 @@ macro_rules! define_parser {
                     chain: parse_chain("chain", $request.chain)?,
                     transfer_id: parse_text("transfer_id", &$request.transfer_id)?,
                     valid_until_ms: require_field("valid_until_ms", $request.valid_until_ms)?,
+                    guard: $guard.map(parse_guard).transpose()?,
                     action: $action,
                 };
                 let (signer, signature) = parse_signature($request.signature.as_option())?;
@@ -69,18 +76,37 @@ macro_rules! define_parser {
     };
 }
 
-define_parser!(proto::WithdrawRequest, |request| {
-    check_length("outputs", request.outputs.len(), MAX_WITHDRAWAL_OUTPUTS)?;
-    let outputs = request.outputs.iter().enumerate().map(|(index, output)| {
-        parse_output(output).map_err(|error| nest_error(format_args!("outputs[{index}]"), error))
-    });
-    Action::Withdraw { outputs: outputs.collect::<Result<_, _>>()? }
-});
+define_parser!(
+    proto::WithdrawRequest,
+    |request| {
+        check_length("outputs", request.outputs.len(), MAX_WITHDRAWAL_OUTPUTS)?;
+        let outputs = request.outputs.iter().enumerate().map(|(index, output)| {
+            parse_output(output)
+                .map_err(|error| nest_error(format_args!("outputs[{index}]"), error))
+        });
+        Action::Withdraw { outputs: outputs.collect::<Result<_, _>>()? }
+    },
+    request.guard.as_option()
+);
 
-define_parser!(proto::TransferRequest, |request| Action::Transfer {
-    recipient: parse_address("recipient", &request.recipient)?,
-    token: parse_text("token", &request.token)?,
-    amount: parse_amount("amount", &request.amount)?,
+define_parser!(
+    proto::TransferRequest,
+    |request| Action::new_transfer(
+        parse_address("recipient", &request.recipient)?,
+        parse_text("token", &request.token)?,
+        parse_amount("amount", &request.amount)?,
+        parse_reference("reference", &request.reference)?,
+    ),
+    request.guard.as_option()
+);
+
+define_parser!(proto::SetRecordsRequest, |request| {
+    check_length("changes", request.changes.len(), MAX_RECORD_CHANGES)?;
+    let changes = request.changes.iter().enumerate().map(|(index, change)| {
+        change.try_into().map_err(|error| nest_error(format_args!("changes[{index}]"), error))
+    });
+    let held_token = parse_text("held_token", &request.held_token)?;
+    Action::SetRecords { held_token, changes: changes.collect::<Result<_, _>>()? }
 });
 
 define_parser!(proto::CreateTokenRequest, |request| Action::Issue {
@@ -104,23 +130,33 @@ impl TryFrom<&proto::Operation> for SignedOperation {
     type Error = ApiError;
 
     fn try_from(operation: &proto::Operation) -> Result<Self, ApiError> {
-        let proto::Operation { encoded, withdraw, transfer, create_token, mint_token, .. } =
-            operation;
+        let proto::Operation {
+            encoded,
+            withdraw,
+            transfer,
+            create_token,
+            mint_token,
+            set_records,
+            ..
+        } = operation;
         match (
             &encoded[..],
             withdraw.as_option(),
             transfer.as_option(),
             create_token.as_option(),
             mint_token.as_option(),
+            set_records.as_option(),
         ) {
-            ([_, ..], None, None, None, None) => decode_field("encoded", encoded),
-            ([], Some(request), None, None, None) => request.try_into(),
-            ([], None, Some(request), None, None) => request.try_into(),
-            ([], None, None, Some(request), None) => request.try_into(),
-            ([], None, None, None, Some(request)) => request.try_into(),
+            ([_, ..], None, None, None, None, None) => decode_field("encoded", encoded),
+            ([], Some(request), None, None, None, None) => request.try_into(),
+            ([], None, Some(request), None, None, None) => request.try_into(),
+            ([], None, None, Some(request), None, None) => request.try_into(),
+            ([], None, None, None, Some(request), None) => request.try_into(),
+            ([], None, None, None, None, Some(request)) => request.try_into(),
             _ => Err(refuse_field(
                 "operation",
-                "expected exactly one of encoded, withdraw, transfer, create_token and mint_token",
+                "expected exactly one of encoded, withdraw, transfer, create_token, mint_token and \
+                 set_records",
             )),
         }
     }
@@ -134,6 +170,7 @@ impl From<&Output> for proto::Output {
             token: output.token.to_string(),
             amount: output.amount.to_string(),
             claim_mode: describe_claim_mode(output.claim_mode),
+            reference: describe_reference(output.reference.as_ref()),
         }
     }
 }
@@ -159,15 +196,26 @@ impl From<&SignedOperation> for proto::Operation {
                 Self { $kind: request.into(), ..Self::default() }
             }};
         }
+        let guard = describe_guard(signed.operation.guard.as_deref());
         match &signed.operation.action {
             Action::Withdraw { outputs } => build_operation!(withdraw: WithdrawRequest {
                 outputs: outputs.iter().map(Into::into).collect(),
+                guard: guard.into(),
             }),
-            Action::Transfer { recipient, token, amount } => {
+            Action::Transfer { recipient, token, amount }
+            | Action::TransferWithReference { recipient, token, amount, .. } => {
                 build_operation!(transfer: TransferRequest {
                     recipient: recipient.to_string(),
                     token: token.to_string(),
                     amount: amount.to_string(),
+                    reference: describe_reference(signed.operation.action.get_local_reference()),
+                    guard: guard.into(),
+                })
+            }
+            Action::SetRecords { held_token, changes } => {
+                build_operation!(set_records: SetRecordsRequest {
+                    held_token: held_token.to_string(),
+                    changes: changes.iter().map(Into::into).collect(),
                 })
             }
             Action::Issue { recipient, operation } => match operation {

@@ -4,7 +4,7 @@ use buttonwood_protocol::{
     Certificate, Checkpoint, ClaimReceipt, EpochHeader, EpochTransfers, Exit, OperationReceipt,
 };
 
-use crate::field::encode_field;
+use crate::field::{describe_reference, encode_field};
 use crate::operation::describe_claim_mode;
 use crate::proto;
 
@@ -34,6 +34,7 @@ impl From<&Exit> for proto::Exit {
             amount: payment.amount.to_string(),
             transfer_id: payment.transfer_id.to_string(),
             claim_mode: describe_claim_mode(payment.claim_mode),
+            reference: describe_reference(payment.reference.as_ref()),
         }
     }
 }

@@ -54,6 +54,7 @@ pub enum TransferStatus {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a credit is the common case")]
 pub enum OutputStatus {
     ExitCertified(ClaimWait),
     /// Waits for the certification of the destination's epoch at `height`.

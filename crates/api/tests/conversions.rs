@@ -14,6 +14,7 @@ const OUTPUT: Output = Output {
     token: TOKEN,
     amount: Amount(u128::MAX),
     claim_mode: ClaimMode::Manual,
+    reference: None,
 };
 
 /// One operation of each kind, with every number that may be 0 at 0.
@@ -28,7 +29,8 @@ fn list_operations() -> [SignedOperation; 4] {
     ];
     actions.map(|action| {
         let transfer_id = TransferId([1; 16]);
-        let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action };
+        let operation =
+            Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action, guard: None };
         operation.sign(NetworkId([2; 32]), &derive_key("wallet", 0))
     })
 }

@@ -44,9 +44,10 @@ fn sign_transfer(number: u64, wallets: &[SecretKey], registry: &Registry) -> Sig
         token: TOKEN,
         amount: Amount(1),
         claim_mode: ClaimMode::Automatic,
+        reference: None,
     };
     let action = Action::Withdraw { outputs: vec![output] };
-    Operation { chain, transfer_id, valid_until_ms: u64::MAX, action }
+    Operation { chain, transfer_id, valid_until_ms: u64::MAX, action, guard: None }
         .sign(registry.get_network(), &wallets[sender])
 }
 

@@ -189,7 +189,9 @@ impl Auditor {
         );
         for (signed, &sender) in epoch.record.operations.iter().zip(&checked.senders) {
             keys.extend(signed.operation.get_outputs().iter().map(|output| (sender, output.token)));
-            if let Action::Transfer { recipient, token, .. } = signed.operation.action {
+            if let Action::Transfer { recipient, token, .. }
+            | Action::TransferWithReference { recipient, token, .. } = signed.operation.action
+            {
                 keys.extend([(sender, token), (recipient, token)]);
             }
         }

@@ -88,7 +88,10 @@ fn check_epoch(
 
     let chain_count = registry.get_chain_count_at(header.registry_version);
     for (index, signed) in operations.iter().enumerate() {
-        let validated = signed.operation.validate(header.chain, chain_count);
+        let validated = signed
+            .operation
+            .validate(header.chain, chain_count)
+            .and_then(|()| registry.check_upgrades(&signed.operation, header.registry_version));
         validated.map_err(|cause| EpochFault::InvalidOperation { index, cause })?;
     }
     let batch = LedgerBatch::new(operations);

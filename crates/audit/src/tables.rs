@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Hash, Height, RegistryVersion, TokenId, TransferId, decode, encode,
+    Address, Amount, ChainId, Hash, Height, RecordKey, RegistryVersion, TokenId, TransferId,
+    WalletRecord, decode, encode,
 };
 use buttonwood_storage::{Key, MAX_VALUE_BYTES, Store};
 
@@ -17,6 +18,7 @@ const LATEST_HEADER_VERSION: u8 = b'l';
 const HEADER_REGISTRY_VERSION: u8 = b'r';
 const SUMMARY: u8 = b's';
 const TRANSFER_IDS: u8 = b't';
+const WALLET_RECORDS: u8 = b'w';
 const HEADER_HASH_PAGE_SIZE: usize = 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,6 +66,24 @@ pub(crate) fn put_balance(store: &mut Store, wallet: Address, token: TokenId, am
         Amount::ZERO => store.delete(&build_balance_key(wallet, token)),
         _ => store.put(&build_balance_key(wallet, token), &amount.0.to_le_bytes()),
     }
+}
+
+pub(crate) fn get_record(
+    store: &Store,
+    wallet: Address,
+    key: RecordKey,
+) -> Result<Option<WalletRecord>, AuditError> {
+    let value = store.try_get(&build_key(WALLET_RECORDS, &[&wallet.0, &key.0]))?;
+    value.map(|bytes| decode_value(&bytes)).transpose()
+}
+
+pub(crate) fn put_record(
+    store: &mut Store,
+    wallet: Address,
+    key: RecordKey,
+    record: &WalletRecord,
+) {
+    store.put(&build_key(WALLET_RECORDS, &[&wallet.0, &key.0]), &encode(record));
 }
 
 pub(crate) fn has_transfer_id(

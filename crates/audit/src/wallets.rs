@@ -1,10 +1,11 @@
 //! The replayed wallet balances and transfer ids, and the balance tree that the balances imply.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use buttonwood_merkle::map::NoSource;
 use buttonwood_protocol::{
-    Address, Amount, BalanceTree, ChainId, Hash, LedgerState, TokenId, TokenSupply, TransferId,
+    Address, Amount, BalanceTree, ChainId, Hash, LedgerState, RecordKey, TokenId, TokenSupply,
+    TransferId, WalletRecord,
 };
 use buttonwood_storage::Store;
 use foldhash::{HashMap, HashSet};
@@ -26,7 +27,7 @@ pub(crate) struct CachedBalance {
 
 pub(crate) struct Wallets {
     chain: ChainId,
-    /// Without a store, `balances` and `new_transfer_ids` hold everything.
+    /// Without a store, `balances`, `new_transfer_ids` and `new_records` hold everything.
     pub store: Option<Store>,
     /// A failed read of `store`, which [`LedgerState`] cannot return. It invalidates the replay.
     pub read_failure: Option<AuditError>,
@@ -34,6 +35,7 @@ pub(crate) struct Wallets {
     changed_balance_count: usize,
     /// Those that `store` does not have yet.
     pub new_transfer_ids: HashSet<(Address, TransferId)>,
+    new_records: BTreeMap<(Address, RecordKey), WalletRecord>,
     pub holdings: Holdings,
     /// The tokens whose entry in `tree` is behind `holdings`.
     changed_tokens: BTreeSet<TokenId>,
@@ -49,6 +51,7 @@ impl Wallets {
             balances: HashMap::default(),
             changed_balance_count: 0,
             new_transfer_ids: HashSet::default(),
+            new_records: BTreeMap::new(),
             changed_tokens: holdings.sums.keys().copied().collect(),
             holdings: Holdings { sums: holdings.sums, ..Holdings::default() },
             tree: BalanceTree::default(),
@@ -71,10 +74,10 @@ impl Wallets {
 
     /// Returns how many entries [`Self::write_changes`] would write.
     pub fn count_changes(&self) -> usize {
-        self.changed_balance_count + self.new_transfer_ids.len()
+        self.changed_balance_count + self.new_transfer_ids.len() + self.new_records.len()
     }
 
-    /// Moves the changed balances and the new transfer ids to `store`, if there is one.
+    /// Moves the changed balances and records and the new transfer ids to `store`, if there is one.
     pub fn write_changes(&mut self) {
         let Some(store) = &mut self.store else { return };
         let changes = self.balances.iter_mut().filter_map(|(key, balance)| {
@@ -89,6 +92,9 @@ impl Wallets {
         self.changed_balance_count = 0;
         if self.balances.len() > MAX_CACHED_BALANCES {
             self.balances.clear();
+        }
+        for ((wallet, key), record) in std::mem::take(&mut self.new_records) {
+            tables::put_record(store, wallet, key, &record);
         }
         let mut transfer_ids = Vec::from_iter(self.new_transfer_ids.drain());
         transfer_ids.par_sort_unstable();
@@ -141,5 +147,16 @@ impl LedgerState for Wallets {
         let token = TokenId { issuer: self.chain, index };
         self.holdings.supplies.insert(index, supply);
         self.tree.set_supply(token, supply, &NoSource).expect(TREE_IS_IN_MEMORY);
+    }
+
+    fn get_record(&mut self, wallet: Address, key: RecordKey) -> Option<WalletRecord> {
+        self.new_records.get(&(wallet, key)).cloned().or_else(|| {
+            let stored = tables::get_record(self.store.as_ref()?, wallet, key);
+            stored.map_err(|failure| self.read_failure = Some(failure)).ok()?
+        })
+    }
+
+    fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
+        self.new_records.insert((wallet, key), record);
     }
 }

@@ -29,6 +29,7 @@ fn build_withdrawal(amount: u128) -> Action {
         token: TOKEN,
         amount: Amount(amount),
         claim_mode,
+        reference: None,
     };
     Action::Withdraw { outputs: vec![output] }
 }
@@ -70,6 +71,7 @@ impl History {
                 first_header: chain.build_state().unwrap().get_header().clone(),
             })),
             listed_tokens: vec![buttonwood_protocol::TokenListing::new_indivisible(TOKEN)],
+            protocol_version: ProtocolVersion::V1,
         };
         let [chain_genesis, _] = chains;
         let state = chain_genesis.build_state().unwrap();
@@ -94,8 +96,14 @@ impl History {
     }
 
     fn sign(&self, wallet: u8, id: u8, action: Action) -> SignedOperation {
-        Operation { chain: CHAIN, transfer_id: TransferId([id; 16]), valid_until_ms: 100, action }
-            .sign(self.origin.genesis.compute_network_id(), &get_key(wallet))
+        Operation {
+            chain: CHAIN,
+            transfer_id: TransferId([id; 16]),
+            valid_until_ms: 100,
+            action,
+            guard: None,
+        }
+        .sign(self.origin.genesis.compute_network_id(), &get_key(wallet))
     }
 
     fn append_epoch(&mut self, operations: Vec<SignedOperation>) {

@@ -36,7 +36,7 @@ fn draw_output(random: &mut StdRng, destination: u32, wallet: WalletKey, amount:
     let (recipient, amount) =
         (wallet.compute_address(), Amount(amount + random.random_range(0..amount)));
     let (destination, claim_mode) = (ChainId(destination), ClaimMode::Automatic);
-    Output { destination, recipient, token: TOKEN, amount, claim_mode }
+    Output { destination, recipient, token: TOKEN, amount, claim_mode, reference: None }
 }
 
 /// Returns epochs that credit wallets, and epochs in which those withdraw. A replica checks no signature.
@@ -62,6 +62,7 @@ fn seal_epochs(epoch_size: usize, skips_block: bool) -> [Vec<SealedEpoch>; 2] {
                         transfer_id: TransferId(random.random()),
                         valid_until_ms: valid_until_ms + random.random_range(0..200),
                         action: Action::Withdraw { outputs },
+                        guard: None,
                     };
                     SignedOperation { signer, operation, signature: Signature(random.random()) }
                 }));

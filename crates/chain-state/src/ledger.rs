@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Address, Amount, Height, LedgerState, TokenId, TokenSupply};
+use buttonwood_protocol::{
+    Address, Amount, Height, LedgerState, RecordKey, TokenId, TokenSupply, WalletRecord,
+};
 use buttonwood_storage::{Store, StoreView};
 use tokio::time::Instant;
 
 use super::BalanceCache;
-use super::tables::{BALANCES, SUPPLIES};
+use super::tables::{BALANCES, RECORDS, SUPPLIES};
 
 /// The new value of each balance and supply that an epoch changes, in key order. With them a replica
 /// applies the epoch without reading its ledger.
@@ -48,6 +50,8 @@ pub struct LedgerWrites {
     /// Oldest first.
     balances: Vec<((Address, TokenId), Amount)>,
     supplies: BTreeMap<u32, TokenSupply>,
+    /// They are not in the [`LedgerChanges`], because the operations hold them.
+    records: BTreeMap<(Address, RecordKey), WalletRecord>,
 }
 
 impl LedgerWrites {
@@ -101,6 +105,14 @@ struct Overlay<'a, S> {
     store: S,
 }
 
+impl<S> Overlay<'_, S> {
+    /// Yields the newest writes first.
+    fn iterate_layers(&self) -> impl Iterator<Item = &LedgerWrites> {
+        let sealed = self.changes.unapplied.iter().rev().map(|(_, writes)| &**writes);
+        [&self.changes.writes].into_iter().chain(sealed)
+    }
+}
+
 impl<S: Borrow<StoreView>> LedgerState for Overlay<'_, S> {
     fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
         self.changes.cache.get_balance(self.store.borrow(), (wallet, token))
@@ -112,14 +124,22 @@ impl<S: Borrow<StoreView>> LedgerState for Overlay<'_, S> {
     }
 
     fn get_supply(&mut self, index: u32) -> Option<TokenSupply> {
-        let sealed = self.changes.unapplied.iter().rev().map(|(_, writes)| &**writes);
-        let mut layers = [&self.changes.writes].into_iter().chain(sealed);
-        layers
+        self.iterate_layers()
             .find_map(|writes| writes.supplies.get(&index).copied())
             .or_else(|| SUPPLIES.read_or_stop(self.store.borrow(), &index))
     }
 
     fn set_supply(&mut self, index: u32, supply: TokenSupply) {
         self.changes.writes.supplies.insert(index, supply);
+    }
+
+    fn get_record(&mut self, wallet: Address, key: RecordKey) -> Option<WalletRecord> {
+        self.iterate_layers()
+            .find_map(|writes| writes.records.get(&(wallet, key)).cloned())
+            .or_else(|| RECORDS.read_or_stop(self.store.borrow(), &(wallet, key)))
+    }
+
+    fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
+        self.changes.writes.records.insert((wallet, key), record);
     }
 }

@@ -1,7 +1,9 @@
 //! [`OperationSummary`]: what the indexes need of an epoch's operations, whichever form its entry has.
 
 use buttonwood_messages::listing::EntryKind;
-use buttonwood_protocol::{Action, Address, OperationHashes, SignedOperation};
+use buttonwood_protocol::{
+    Action, Address, OperationHashes, RecordKey, Reference, SignedOperation, WalletRecord,
+};
 
 use crate::tables::OperationKey;
 
@@ -10,12 +12,15 @@ pub struct LocalPayment {
     pub operation_index: u32,
     pub kind: EntryKind,
     pub recipient: Address,
+    pub reference: Option<Reference>,
 }
 
 pub struct OperationSummary {
     /// In execution order.
     pub keys: Vec<OperationKey>,
     pub local_payments: Vec<LocalPayment>,
+    /// In execution order.
+    pub records: Vec<((Address, RecordKey), WalletRecord)>,
     /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
     pub output_offsets: Vec<usize>,
 }
@@ -27,6 +32,7 @@ impl OperationSummary {
         Self {
             keys: Vec::with_capacity(operation_count),
             local_payments: Vec::new(),
+            records: Vec::new(),
             output_offsets,
         }
     }
@@ -47,11 +53,17 @@ impl OperationSummary {
     pub fn add_operation(&mut self, key: OperationKey, action: &Action) {
         let (kind, recipient) = match *action {
             Action::Withdraw { ref outputs } => return self.add_withdrawal(key, outputs.len()),
-            Action::Transfer { recipient, .. } => (EntryKind::Local, recipient),
+            Action::Transfer { recipient, .. }
+            | Action::TransferWithReference { recipient, .. } => (EntryKind::Local, recipient),
             Action::Issue { recipient, .. } => (EntryKind::Mint, recipient),
+            Action::SetRecords { ref changes, .. } => {
+                self.records.extend(changes.iter().map(|it| ((key.0, it.key), it.record.clone())));
+                return self.add_withdrawal(key, 0);
+            }
         };
-        let operation_index = self.keys.len() as u32;
-        self.local_payments.push(LocalPayment { operation_index, kind, recipient });
+        let (operation_index, reference) =
+            (self.keys.len() as u32, action.get_local_reference().copied());
+        self.local_payments.push(LocalPayment { operation_index, kind, recipient, reference });
         self.add_withdrawal(key, 0);
     }
 }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_delivery::DeliveryProgress;
 use buttonwood_merkle::map::{NodeSource, StoredNode};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, Exit, Hash, Height, Position, RegistryVersion, TokenId, TokenSupply,
-    TransferId, VersionedPolicy,
+    Address, Amount, ChainId, Exit, Hash, Height, Position, RecordKey, RegistryVersion, TokenId,
+    TokenSupply, TransferId, VersionedPolicy, WalletRecord,
 };
 pub use buttonwood_storage::decode_value;
 use buttonwood_storage::{
@@ -24,6 +24,7 @@ pub const MAP_NODES: Table<Hash, StoredNode> = Table::new(2);
 pub const BALANCES: Table<(Address, TokenId), Amount> = Table::new(3);
 /// The chain's own tokens, by index.
 pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
+pub const RECORDS: Table<(Address, RecordKey), WalletRecord> = Table::new(40);
 /// Only what release 0.1.0 executed; see `operation_index.rs`.
 pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.

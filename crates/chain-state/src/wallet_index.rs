@@ -101,7 +101,7 @@ impl WalletIndex {
             let id = build_id(EntryKind::Received, index);
             self.entries.add_item(store, storage, id, &[&payment.recipient.0]);
         }
-        for &LocalPayment { operation_index, kind, recipient } in &operations.local_payments {
+        for &LocalPayment { operation_index, kind, recipient, .. } in &operations.local_payments {
             let (sender, _) = operations.keys[operation_index as usize];
             let id = build_id(kind, operation_index);
             self.entries.add_item(store, storage, id, &[&sender.0, &recipient.0]);

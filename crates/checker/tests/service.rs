@@ -49,6 +49,7 @@ fn build_witness(exit_count: usize, registry_version: u32) -> (Witness, EpochHea
         amount: Amount(1),
         transfer_id: TransferId([0; 16]),
         claim_mode: ClaimMode::Automatic,
+        reference: None,
     };
     let input = EpochInput {
         registry_version: RegistryVersion(registry_version),
@@ -83,6 +84,7 @@ impl Fixture {
             checker_keys: vec![build_key(GENESIS_CHECKER_SEED).get_public_key()],
             chains: vec![build_chain(0), build_chain(1)],
             listed_tokens: Vec::new(),
+            protocol_version: ProtocolVersion::V1,
         };
         let network = genesis.compute_network_id();
         let build_entry = |(version, change)| RegistryEntry {

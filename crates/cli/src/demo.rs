@@ -132,6 +132,7 @@ impl Demo {
             token: TOKEN,
             amount: Amount(amount),
             claim_mode,
+            reference: None,
         }
     }
 

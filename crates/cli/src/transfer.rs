@@ -56,7 +56,7 @@ impl TransferArguments {
         let build_output = |destination, recipient, token: &str, amount: &str| {
             let token = parse_token(token, registry)?;
             let amount = parse_amount(amount, token, registry)?;
-            Ok(Output { destination, recipient, token, amount, claim_mode })
+            Ok(Output { destination, recipient, token, amount, claim_mode, reference: None })
         };
         let (Some(recipient), Some(token), Some(amount)) = (self.to, &self.token, &self.amount)
         else {

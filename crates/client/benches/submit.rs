@@ -82,11 +82,13 @@ fn certify_operations() -> (StoredReceipts, Vec<SignedOperation>) {
             token: TOKEN,
             amount: Amount(1),
             claim_mode: ClaimMode::Automatic,
+            reference: None,
         };
         let signed = Vec::from_iter((0..EPOCH_EXITS).map(|index| {
             let (chain, transfer_id) = (ChainId(chain), TransferId([index; 16]));
             let action = Action::Withdraw { outputs: vec![output] };
-            let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, action };
+            let operation =
+                Operation { chain, transfer_id, valid_until_ms: u64::MAX, action, guard: None };
             operation.sign(network.registry.get_network(), &key)
         }));
         let input = network.build_input(chain, Vec::new(), LedgerBatch::new(&signed).withdrawals);

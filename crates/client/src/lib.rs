@@ -11,7 +11,7 @@
 //!     recipient: recipient.get_address(),
 //!     token: "0:0".parse()?,
 //!     amount: Amount(25),
-//!     claim_mode: ClaimMode::Automatic,
+//!     claim_mode: ClaimMode::Automatic, reference: None,
 //! };
 //! let transfer_id = generate_transfer_id(); // keep it until the outcome is known
 //! let receipt = client.withdraw(&wallet, ChainId(0), transfer_id, vec![output]).await?;

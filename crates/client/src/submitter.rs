@@ -211,7 +211,8 @@ mod tests {
             signing_times: Arc::default(),
         };
         let (transfer_id, action) = (TransferId([1; 16]), Action::Withdraw { outputs: vec![] });
-        let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action };
+        let operation =
+            Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action, guard: None };
         let signed = operation.sign(client.get_network_id(), &derive_key("wallet", 0));
 
         // The listener accepts nothing, so every queued result is a timeout.

@@ -139,7 +139,7 @@ impl Wallet {
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
         let valid_until_ms = client.choose_from_cached_clock(transfer_id).await?;
-        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
         Ok(self.sign_operation(client.get_network_id(), operation))
     }
 

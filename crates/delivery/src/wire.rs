@@ -25,7 +25,7 @@ const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// An [`EpochContext`] has a path in a checkpoint and one in a retired key's log.
 pub const MAX_CONTEXT_BYTES: usize = 1024 + (32 + 64) * size_of::<Hash>();
 pub const MAX_BODY_BYTES: usize =
-    MAX_BUNDLE_EXITS * (128 + MAX_EPOCH_EXITS.ilog2() as usize * size_of::<Hash>());
+    MAX_BUNDLE_EXITS * (192 + MAX_EPOCH_EXITS.ilog2() as usize * size_of::<Hash>());
 /// Bounds each list of a [`PeerMessage`].
 pub const MAX_MESSAGE_RANGES: usize = 4_096;
 

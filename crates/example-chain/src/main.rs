@@ -110,6 +110,7 @@ async fn main() -> Result<()> {
                 transfer_id: id,
                 // No relayer can reach this chain.
                 claim_mode: ClaimMode::Manual,
+                reference: None,
             };
             let proof = chain.withdraw(Withdrawal { destination, payment }).await?;
             std::fs::write(&output_file, hex::encode(encode(&proof)) + "\n")

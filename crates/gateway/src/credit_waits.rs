@@ -26,6 +26,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Exits to one destination that have no outcome yet, each with its index in the request.
 pub(crate) type PendingExits = Vec<(usize, Exit)>;
 
+#[allow(clippy::large_enum_variant, reason = "a credit is the common case")]
 pub(crate) enum ExitOutcome {
     Credited(ClaimReceipt),
     Held,

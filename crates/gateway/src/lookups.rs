@@ -73,30 +73,40 @@ impl Gateway {
             sender: parse_address("sender", &request.sender)?,
             transfer_id: parse_text("transfer_id", &request.transfer_id)?,
         };
-        let build_local = |recipient, token, amount| {
+        let build_local = |recipient, token, amount, reference| {
             vec![Output {
                 destination: source,
                 recipient,
                 token,
                 amount,
                 claim_mode: ClaimMode::Automatic,
+                reference,
             }]
         };
-        let (payments, mint) = match self.call_chain(client, source, 1, call).await? {
-            None => (Vec::new(), false),
+        let action = self.call_chain(client, source, 1, call).await?;
+        let sets_records = matches!(action, Some(Action::SetRecords { .. }));
+        let (payments, mint) = match action {
+            None | Some(Action::SetRecords { .. }) => (Vec::new(), false),
             Some(Action::Withdraw { outputs }) if outputs.len() > MAX_WITHDRAWAL_OUTPUTS => {
                 return Err(refuse_reply(source));
             }
             Some(Action::Withdraw { outputs }) => (outputs, false),
             Some(Action::Transfer { recipient, token, amount }) => {
-                (build_local(recipient, token, amount), false)
+                (build_local(recipient, token, amount, None), false)
+            }
+            Some(Action::TransferWithReference { recipient, token, amount, reference }) => {
+                (build_local(recipient, token, amount, Some(*reference)), false)
             }
             Some(Action::Issue { recipient, operation }) => {
                 let (index, amount) = operation.get_issuance();
-                (build_local(recipient, TokenId { issuer: source, index }, amount), true)
+                (build_local(recipient, TokenId { issuer: source, index }, amount, None), true)
             }
         };
-        Ok(proto::GetPaymentsResponse { payments: payments.iter().map(Into::into).collect(), mint })
+        Ok(proto::GetPaymentsResponse {
+            payments: payments.iter().map(Into::into).collect(),
+            mint,
+            sets_records,
+        })
     }
 
     pub async fn find_wallet(

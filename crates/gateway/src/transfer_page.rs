@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{EpochTransfers, Exit, Height, measure_encoding};
+use buttonwood_protocol::{EpochTransfers, Exit, Height, measure_encoding, measure_reference};
 use buttonwood_runtime::Host;
 use bytes::Bytes;
 use connectrpc::{CodecFormat, ConnectError, Encodable};
@@ -16,7 +16,7 @@ const MAX_INLINE_TEXT_ITEMS: usize = 256;
 
 /// What a gRPC client accepts by default.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// An upper bound for one transfer in protobuf, encoded and readable.
+/// An upper bound for one transfer in protobuf, encoded and readable, without its reference.
 const TRANSFER_BYTES: usize = 320;
 /// A certificate is sent encoded and readable, and the latter has its hashes in hexadecimal.
 const CERTIFICATE_EXPANSION: usize = 5;
@@ -37,7 +37,9 @@ impl SharedPage {
     pub fn split_epochs(epochs: Vec<EpochTransfers>) -> Vec<Arc<Self>> {
         let (mut pages, mut page, mut page_bytes) = (Vec::new(), Vec::new(), 0);
         for epoch in epochs {
+            let references = epoch.transfers.iter().flat_map(|exit| &exit.payment.reference);
             let epoch_bytes = TRANSFER_BYTES * epoch.transfers.len()
+                + references.map(|it| 2 * measure_reference(Some(it)) + 1).sum::<usize>()
                 + CERTIFICATE_EXPANSION * measure_encoding(&*epoch.certificate);
             if page_bytes + epoch_bytes > MAX_MESSAGE_BYTES && !page.is_empty() {
                 pages.push(Self::new(std::mem::take(&mut page)));

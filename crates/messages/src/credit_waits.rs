@@ -19,6 +19,7 @@ pub struct WaitForCredits {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a credit is the common case")]
 pub enum WaitOutcome {
     /// The credit of the exit's source position. After a recovery, that may be another exit.
     Credited(ClaimReceipt),

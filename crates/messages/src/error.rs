@@ -82,6 +82,10 @@ define_error_codes! {
     NotFound = "NOT_FOUND", retriable: false;
     /// Raised by a client: the response is malformed or fails verification.
     InvalidResponse = "INVALID_RESPONSE", retriable: true;
+    /// The request needs a later protocol version than the client has, or than one of its chains has.
+    UpgradeRequired = "UPGRADE_REQUIRED", retriable: false;
+    /// A record of the sender is not the one that the operation's guard or change expects.
+    PreconditionFailed = "PRECONDITION_FAILED", retriable: false;
 }
 
 impl fmt::Display for ErrorCode {
@@ -186,12 +190,15 @@ impl From<OperationError> for ApiError {
     fn from(error: OperationError) -> Self {
         let code = match error {
             OperationError::WrongChain { .. } => ErrorCode::WrongChain,
-            OperationError::OutputCount(0) => ErrorCode::InvalidArgument,
+            OperationError::OutputCount(0)
+            | OperationError::UnexpectedGuard
+            | OperationError::InvalidRecordChanges => ErrorCode::InvalidArgument,
             OperationError::OutputCount(_) => ErrorCode::RequestTooLarge,
             OperationError::ZeroAmount => ErrorCode::InvalidAmount,
             OperationError::SameChain(_)
             | OperationError::UnknownDestination(_)
             | OperationError::ClosedDestination(_) => ErrorCode::InvalidDestination,
+            OperationError::NotUpgraded(_) => ErrorCode::UpgradeRequired,
         };
         Self::new(code, error)
     }
@@ -204,6 +211,7 @@ impl From<LedgerError> for ApiError {
             LedgerError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
             LedgerError::AmountOverflow(_) => ErrorCode::InvalidAmount,
             LedgerError::NotTokenAuthority(_) => ErrorCode::PermissionDenied,
+            LedgerError::RecordMismatch { .. } => ErrorCode::PreconditionFailed,
             LedgerError::Supply(SupplyError::TokenExists(_)) => ErrorCode::TokenExists,
             LedgerError::Supply(SupplyError::UnknownToken(_)) => ErrorCode::UnknownToken,
             LedgerError::Supply(SupplyError::CapExceeded { .. }) => ErrorCode::SupplyCapExceeded,

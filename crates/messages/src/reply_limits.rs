@@ -4,6 +4,7 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use buttonwood_protocol::limits::MAX_CHAINS;
+pub(crate) use buttonwood_protocol::read_list;
 
 use crate::chain::{ChainRequest, MAX_REPLY_BALANCES};
 
@@ -26,19 +27,6 @@ pub(crate) fn read_text<R: Read>(reader: &mut R) -> io::Result<String> {
 
 pub(crate) fn read_optional_text<R: Read>(reader: &mut R) -> io::Result<Option<String>> {
     Ok(Option::deserialize_reader(reader)?.map(truncate_text))
-}
-
-/// Reads a list of at most `MAX_COUNT` items. An item can take 50 times as much memory as encoding, so
-/// the size of a reply does not bound that.
-pub(crate) fn read_list<const MAX_COUNT: usize, T: BorshDeserialize, R: Read>(
-    reader: &mut R,
-) -> io::Result<Vec<T>> {
-    let count = u32::deserialize_reader(reader)?;
-    if count as usize > MAX_COUNT {
-        let cause = format!("a list has {count} items; the limit is {MAX_COUNT}");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
-    }
-    (0..count).map(|_| T::deserialize_reader(reader)).collect()
 }
 
 fn truncate_text(text: String) -> String {

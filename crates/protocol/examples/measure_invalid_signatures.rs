@@ -16,7 +16,8 @@ fn build_checks(select_client: Option<fn(u64) -> u64>) -> Vec<(u64, SignatureChe
     let (network, transfer_id) = (NetworkId([0; 32]), TransferId([0; 16]));
     Vec::from_iter((0..BATCH_SIZE).map(|index| {
         let action = Action::Withdraw { outputs: Vec::new() };
-        let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action };
+        let operation =
+            Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action, guard: None };
         let mut signed = operation.sign(network, &SecretKey::from_seed(rand::random()));
         let invalid_client =
             select_client.filter(|_| index % 100 == 50).map(|select| select(index));

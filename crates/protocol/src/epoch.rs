@@ -15,8 +15,8 @@ use crate::limits::{
 use crate::nullifier_set::check_range;
 use crate::{
     Amount, BalanceTree, ChainId, CheckpointClaims, EpochHeader, Exit, Hash, Height, NullifierSet,
-    Position, PrunedState, RegistryVersion, SupplyError, TokenId, TokenOperation, Withdrawal,
-    hash_epoch_exits, hash_exits, list_claim_runs,
+    Position, ProtocolVersion, PrunedState, RegistryVersion, SupplyError, TokenId, TokenOperation,
+    Withdrawal, hash_epoch_exits, hash_exits, list_claim_runs,
 };
 
 /// All that an epoch adds to its chain.
@@ -31,6 +31,17 @@ pub struct EpochInput {
     pub token_operations: Vec<TokenOperation>,
     /// In ascending order of destination, then claim mode.
     pub withdrawals: Vec<Withdrawal>,
+}
+
+impl EpochInput {
+    /// Returns the lowest version that can encode the input.
+    pub fn find_protocol_version(&self) -> ProtocolVersion {
+        let sources = self.claims.iter().flat_map(|claims| &claims.sources);
+        let mut credits = sources.flat_map(|claims| &claims.exits);
+        let has_reference = self.withdrawals.iter().any(|it| it.payment.reference.is_some())
+            || credits.any(|exit| exit.payment.reference.is_some());
+        if has_reference { ProtocolVersion::V2 } else { ProtocolVersion::V1 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,27 +2,73 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use buttonwood_merkle::map::NoSource;
 
 use crate::encoding::{Domain, hash_value};
 use crate::{
-    Address, Amount, BalanceTree, ChainId, ChainState, EpochHeader, NetworkId, Position, PublicKey,
-    Quota, TokenId, TokenListing, TokenSupply,
+    Address, Amount, BalanceTree, ChainId, ChainState, EpochHeader, NetworkId, Position,
+    ProtocolVersion, PublicKey, Quota, TokenId, TokenListing, TokenSupply,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Genesis {
     /// Where checkpoint time starts, in milliseconds since 1970.
     pub time_ms: u64,
     pub operator_key: PublicKey,
     pub aggregator_key: PublicKey,
+    /// Of the chains in `chains`, and of every chain with replicas that is admitted later.
+    pub protocol_version: ProtocolVersion,
     pub attestation_threshold: u8,
     /// By checker id.
     pub checker_keys: Vec<PublicKey>,
     /// By chain id.
     pub chains: Vec<GenesisChain>,
     pub listed_tokens: Vec<TokenListing>,
+}
+
+/// Takes the position of `attestation_threshold`, and announces a protocol version above 1. No valid
+/// threshold is 0, so a program that knows only version 1 refuses such a genesis.
+const GENESIS_VERSION_TAG: u8 = 0;
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.time_ms, self.operator_key, self.aggregator_key).serialize(writer)?;
+        if self.protocol_version > ProtocolVersion::V1 {
+            (GENESIS_VERSION_TAG, self.protocol_version.to_number()).serialize(writer)?;
+        }
+        (self.attestation_threshold, &self.checker_keys, &self.chains, &self.listed_tokens)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (time_ms, operator_key, aggregator_key, tag) = <_>::deserialize_reader(reader)?;
+        let (protocol_version, attestation_threshold) = match tag {
+            GENESIS_VERSION_TAG => {
+                let (number, threshold) = <(u8, u8)>::deserialize_reader(reader)?;
+                let version = ProtocolVersion::try_from(number).ok();
+                let version = version.filter(|it| *it > ProtocolVersion::V1).ok_or_else(|| {
+                    let message = format!("the genesis has the unknown protocol version {number}");
+                    io::Error::new(io::ErrorKind::InvalidData, message)
+                })?;
+                (version, threshold)
+            }
+            threshold => (ProtocolVersion::V1, threshold),
+        };
+        let (checker_keys, chains, listed_tokens) = <_>::deserialize_reader(reader)?;
+        Ok(Self {
+            time_ms,
+            operator_key,
+            aggregator_key,
+            protocol_version,
+            attestation_threshold,
+            checker_keys,
+            chains,
+            listed_tokens,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

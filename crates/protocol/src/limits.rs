@@ -18,6 +18,11 @@ pub const MAX_EPOCH_TOKEN_OPERATIONS: usize = 1 << 10;
 pub const MAX_UNSTORED_EPOCHS: u64 = 64;
 /// The most outputs of one batch withdrawal.
 pub const MAX_WITHDRAWAL_OUTPUTS: usize = 1_000;
+/// Of the text of a reference.
+pub const MAX_REFERENCE_BYTES: usize = 64;
+pub const MAX_RECORD_VALUE_BYTES: usize = 128;
+/// The most records that one operation sets.
+pub const MAX_RECORD_CHANGES: usize = 4;
 /// The most exits of one claim bundle.
 pub const MAX_BUNDLE_EXITS: usize = 1_000;
 

@@ -24,6 +24,7 @@ pub fn build_withdrawal(destination: u32, amount: u128) -> Withdrawal {
         amount: Amount(amount),
         transfer_id: TransferId([3; 16]),
         claim_mode: ClaimMode::Automatic,
+        reference: None,
     };
     Withdrawal { destination: ChainId(destination), payment }
 }
@@ -41,6 +42,16 @@ impl TestNetwork {
     /// On each chain, the wallet `derive_key("wallet", 0)` is the token authority and holds `balance`
     /// of [`TOKEN`].
     pub fn new(chain_count: u32, balance: Amount, first_position: Position) -> Self {
+        Self::from_version(chain_count, balance, first_position, ProtocolVersion::V1)
+    }
+
+    /// [`Self::new`] for a genesis with `protocol_version`.
+    pub fn from_version(
+        chain_count: u32,
+        balance: Amount,
+        first_position: Position,
+        protocol_version: ProtocolVersion,
+    ) -> Self {
         let wallet = Address::from(derive_key("wallet", 0).get_public_key());
         let mut chain_geneses = Vec::from_iter((0..chain_count).map(|chain| ChainGenesis {
             chain: ChainId(chain),
@@ -63,6 +74,7 @@ impl TestNetwork {
             time_ms: 1_800_000_000_000,
             operator_key: derive_key("operator", 0).get_public_key(),
             aggregator_key: aggregator_key.get_public_key(),
+            protocol_version,
             attestation_threshold: 1,
             checker_keys: vec![derive_key("checker", 0).get_public_key()],
             chains: chains.collect(),
@@ -157,6 +169,14 @@ impl TestNetwork {
             self.registry.get_network(),
             &derive_key("operator", 0),
         )
+    }
+
+    /// Appends the entry that upgrades `chains`.
+    pub fn upgrade_chains(&mut self, chains: impl IntoIterator<Item = u32>) {
+        let chains = chains.into_iter().map(ChainId).collect();
+        let update = self.sign_update(RegistryChange::UpgradeChains { chains });
+        let entry = RegistryEntry { update, retirement: None };
+        self.registry.apply_entry(entry).expect("the chains are listed, and not upgraded");
     }
 
     /// Replaces the aggregator key of the genesis. Returns the log of the pinned checkpoints.

@@ -6,11 +6,9 @@ use buttonwood_merkle::map::{MerkleMap, NoSource, NodeSource, PrunedMap};
 use crate::limits::{MAX_EPOCH_CHECKPOINTS, MAX_WITNESS_BYTES};
 use crate::{
     CertificateError, ChainId, ChainState, CheckpointCache, ClaimError, DecodeError, EpochError,
-    EpochHeader, EpochInput, ExecutedEpoch, Hash, Registry, RegistryVersion, decode,
+    EpochHeader, EpochInput, ExecutedEpoch, Hash, ProtocolVersion, Registry, RegistryVersion,
+    decode,
 };
-
-/// The first byte of an encoded witness.
-pub const WITNESS_VERSION: u8 = 1;
 
 /// The previous header, and exactly the part of its state that an epoch reads.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +22,7 @@ pub struct PrunedState {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
+    /// The lowest protocol version that can encode `input`, so each epoch has one witness.
     pub version: u8,
     pub previous: PrunedState,
     pub input: EpochInput,
@@ -51,8 +50,12 @@ pub enum WitnessError {
     TooLarge(usize),
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    #[error("witness version {0} is not the supported version {WITNESS_VERSION}")]
-    UnsupportedVersion(u8),
+    #[error("witness version {found} is not the version {expected} that its contents have")]
+    UnsupportedVersion { found: u8, expected: u8 },
+    #[error(
+        "a withdrawal has a reference, but registry version {version} does not upgrade chain {chain}"
+    )]
+    NotUpgraded { chain: ChainId, version: RegistryVersion },
     /// Never final: the verifier fetches that version and tries again.
     #[error("registry version {0} is not known here yet")]
     UnknownRegistryVersion(RegistryVersion),
@@ -96,7 +99,8 @@ impl PrunedState {
 
 impl Witness {
     pub fn new(previous: PrunedState, input: EpochInput) -> Self {
-        Self { version: WITNESS_VERSION, previous, input, retirement_proofs: Vec::new() }
+        let version = input.find_protocol_version().to_number();
+        Self { version, previous, input, retirement_proofs: Vec::new() }
     }
 
     /// Returns the chain of an encoded witness, without decoding the rest.
@@ -158,7 +162,13 @@ impl Witness {
         if chain.0 >= registry.get_chain_count_at(version) {
             return Err(WitnessError::UnlistedChain { chain, version });
         }
-        Ok(())
+        if self.version == ProtocolVersion::V1.to_number() {
+            return Ok(());
+        }
+        let referenced = self.input.withdrawals.iter().filter(|it| it.payment.reference.is_some());
+        let mut chains = referenced.flat_map(|it| [self.previous.header.chain, it.destination]);
+        let chain = chains.find(|chain| !registry.is_chain_upgraded_at(*chain, version));
+        chain.map_or(Ok(()), |chain| Err(WitnessError::NotUpgraded { chain, version }))
     }
 
     fn verify_claims(
@@ -202,8 +212,9 @@ pub fn verify_witness_cached(
     witness: &Witness,
     cache: &CheckpointCache,
 ) -> Result<ExecutedEpoch, WitnessError> {
-    if witness.version != WITNESS_VERSION {
-        return Err(WitnessError::UnsupportedVersion(witness.version));
+    let expected = witness.input.find_protocol_version().to_number();
+    if witness.version != expected {
+        return Err(WitnessError::UnsupportedVersion { found: witness.version, expected });
     }
     witness.verify_chains(registry)?;
     let epoch = witness.execute()?;

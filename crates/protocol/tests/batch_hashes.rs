@@ -12,14 +12,16 @@ const NETWORK: NetworkId = NetworkId([7; 32]);
 fn build_operation(index: u8) -> SignedOperation {
     let (recipient, amount) = (Address([index; 20]), Amount(index.into()));
     let (token, claim_mode) = (TokenId { issuer: ChainId(0), index: 1 }, ClaimMode::Automatic);
-    let output = Output { destination: ChainId(1), recipient, token, amount, claim_mode };
+    let output =
+        Output { destination: ChainId(1), recipient, token, amount, claim_mode, reference: None };
     let action = match index % 7 {
         0 => Action::Transfer { recipient, token, amount },
         1 => Action::Withdraw { outputs: vec![output; 3] },
         _ => Action::Withdraw { outputs: vec![output] },
     };
     let (transfer_id, valid_until_ms) = (TransferId([index; 16]), index.into());
-    let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms, action };
+    let operation =
+        Operation { chain: ChainId(0), transfer_id, valid_until_ms, action, guard: None };
     operation.sign(NETWORK, &SecretKey::from_seed([index; 32]))
 }
 
@@ -35,9 +37,11 @@ fn a_batch_of_operations_has_their_hashes_and_valid_checks() {
             ),
         );
         for (offset_ms, expected_count) in [(0, operations.len()), (1, 0)] {
-            let authorizations = operations.iter().zip(&hashes).map(|(signed, hashes)| {
-                let valid_until_ms = signed.operation.valid_until_ms + offset_ms;
-                (signed.signer, signed.signature, hashes.content_hash, valid_until_ms)
+            let mut changed = Vec::from_iter(operations.iter().map(|it| it.operation.clone()));
+            changed.iter_mut().for_each(|operation| operation.valid_until_ms += offset_ms);
+            let parts = operations.iter().zip(&hashes).zip(&changed);
+            let authorizations = parts.map(|((signed, hashes), operation)| {
+                (signed.signer, signed.signature, hashes.content_hash, operation.get_conditions())
             });
             let checks = build_wallet_checks(NETWORK, authorizations);
             assert_eq!(checks.iter().filter(|check| check.is_valid()).count(), expected_count);

@@ -13,6 +13,7 @@ fn sign_transfer(wallet_index: u32) -> SignedOperation {
         transfer_id: TransferId([0; 16]),
         valid_until_ms: 9,
         action,
+        guard: None,
     };
     operation.sign(NETWORK, &derive_key("wallet", wallet_index))
 }

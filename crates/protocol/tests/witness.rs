@@ -149,7 +149,7 @@ fn each_lie_in_a_witness_is_refused_by_name() {
         witness.input.registry_version = RegistryVersion(1)
     });
     check_lie("more retirement proofs", &|witness| witness.retirement_proofs.push(Vec::new()));
-    check_lie("witness version 2 is not the supported", &|witness| witness.version = 2);
+    check_lie("witness version 2 is not the version 1", &|witness| witness.version = 2);
 }
 
 #[test]

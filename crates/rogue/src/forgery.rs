@@ -20,7 +20,15 @@ pub enum Forgery {
 pub(crate) fn build_payment(token: TokenId, amount: Amount) -> Payment {
     let (wallet, transfer_id) = (Address([0xee; 20]), TransferId([0xee; 16]));
     let claim_mode = ClaimMode::Automatic;
-    Payment { sender: wallet, recipient: wallet, token, amount, transfer_id, claim_mode }
+    Payment {
+        sender: wallet,
+        recipient: wallet,
+        token,
+        amount,
+        transfer_id,
+        claim_mode,
+        reference: None,
+    }
 }
 
 /// Forges the proof of an exit at `position` of the chain of `certificate`, a real certificate.

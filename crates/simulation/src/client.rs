@@ -122,7 +122,7 @@ impl Client {
     ) -> SignedOperation {
         let seed = self.endpoint.get_host().get_random_seed();
         let transfer_id = TransferId(std::array::from_fn(|index| seed[index]));
-        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
         operation.sign(self.network.id, &self.network.wallet_keys[wallet_index])
     }
 

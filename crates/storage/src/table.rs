@@ -4,7 +4,9 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Address, ChainId, Hash, Height, Position, TokenId, TransferId, decode};
+use buttonwood_protocol::{
+    Address, ChainId, Hash, Height, Position, RecordKey, TokenId, TransferId, decode,
+};
 
 use crate::error::Result;
 use crate::sorted_runs::RunEntry;
@@ -122,6 +124,7 @@ implement_ordered_key! {
     u64: |number| number.to_be_bytes();
     Hash: |hash| *hash;
     Address: |address| address.0;
+    RecordKey: |key| key.0;
     ChainId: |chain| chain.0.to_be_bytes();
     Height: |height| height.0.to_be_bytes();
     Position: |position| position.0.to_be_bytes();

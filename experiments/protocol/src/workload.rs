@@ -35,7 +35,7 @@ impl Workload {
             token: TOKEN,
             amount: Amount(self.random.random_range(1..1 << 60)),
             transfer_id: TransferId(self.random.random()),
-            claim_mode: ClaimMode::Automatic,
+            claim_mode: ClaimMode::Automatic, reference: None,
         };
         Withdrawal { destination: ChainId(destination), payment }
     }

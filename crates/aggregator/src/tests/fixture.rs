@@ -54,6 +54,7 @@ pub fn build_genesis() -> Genesis {
             .collect(),
         chains: (0..3).map(build_chain).collect(),
         listed_tokens: Vec::new(),
+        protocol_version: ProtocolVersion::V1,
     }
 }
 

@@ -24,7 +24,16 @@ pub fn get_wallet() -> Address {
 pub fn build_withdrawal(destination: u32, token: TokenId, amount: u128) -> Action {
     let (destination, amount) = (ChainId(destination), Amount(amount));
     let (recipient, claim_mode) = (get_wallet(), ClaimMode::Automatic);
-    Action::Withdraw { outputs: vec![Output { destination, recipient, token, amount, claim_mode }] }
+    Action::Withdraw {
+        outputs: vec![Output {
+            destination,
+            recipient,
+            token,
+            amount,
+            claim_mode,
+            reference: None,
+        }],
+    }
 }
 
 impl Network {
@@ -43,8 +52,14 @@ impl Network {
         let operations = Vec::from_iter(actions.iter().cloned().map(|action| {
             self.next_transfer_id += 1;
             let transfer_id = TransferId(self.next_transfer_id.to_le_bytes());
-            Operation { chain: ChainId(chain), transfer_id, valid_until_ms: u64::MAX, action }
-                .sign(self.inner.registry.get_network(), &derive_key("wallet", 0))
+            Operation {
+                chain: ChainId(chain),
+                transfer_id,
+                valid_until_ms: u64::MAX,
+                action,
+                guard: None,
+            }
+            .sign(self.inner.registry.get_network(), &derive_key("wallet", 0))
         }));
         let batch = LedgerBatch::new(&operations);
         let input = EpochInput {

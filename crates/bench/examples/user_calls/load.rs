@@ -88,10 +88,12 @@ impl Load {
             token: TOKEN,
             amount: Amount(1),
             claim_mode: if is_manual { ClaimMode::Manual } else { ClaimMode::Automatic },
+            reference: None,
         };
         let (transfer_id, action) =
             (TransferId(rand::random()), Action::Withdraw { outputs: vec![output] });
-        let operation = Operation { chain: SOURCE, transfer_id, valid_until_ms, action };
+        let operation =
+            Operation { chain: SOURCE, transfer_id, valid_until_ms, action, guard: None };
         self.senders[index % self.senders.len()].sign_operation(client.get_network_id(), operation)
     }
 }

@@ -37,12 +37,14 @@ impl Injection<'_> {
             token: trace.get_token_id(trace.filler_token),
             amount: Amount(1),
             claim_mode: ClaimMode::Automatic,
+            reference: None,
         };
         Ok(Operation {
             chain,
             transfer_id: generate_transfer_id(),
             valid_until_ms: self.load.get_client().get_table().get_valid_until_ms(0),
             action: Action::Withdraw { outputs: vec![output] },
+            guard: None,
         })
     }
 

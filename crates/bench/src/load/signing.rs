@@ -136,6 +136,7 @@ mod tests {
             transfer_id: build_transfer_id(index),
             valid_until_ms: 1,
             action: Action::Withdraw { outputs: Vec::new() },
+            guard: None,
         };
         for mut signed in sign_operations(network, &transfers, build_operation) {
             assert!(signed.build_check(network).is_valid());

@@ -132,6 +132,7 @@ impl TransferTable {
             token: self.trace.get_token_id(transfer.token),
             amount: Amount(transfer.amount),
             claim_mode: transfer.get_claim_mode(),
+            reference: None,
         }
     }
 
@@ -141,6 +142,7 @@ impl TransferTable {
             transfer_id: build_transfer_id(index),
             valid_until_ms: self.get_valid_until_ms(index),
             action: Action::Withdraw { outputs: vec![self.build_output(transfer)] },
+            guard: None,
         }
     }
 
@@ -354,6 +356,7 @@ mod tests {
             checker_keys: Vec::new(),
             chains: Vec::new(),
             listed_tokens: Vec::new(),
+            protocol_version: buttonwood_protocol::ProtocolVersion::LATEST,
         };
         let recorder = Recorder::create(
             tempfile::NamedTempFile::new().unwrap().path(),

@@ -45,6 +45,7 @@ impl Probe {
             token: self.token,
             amount: Amount(amount),
             claim_mode,
+            reference: None,
         };
         Ok(client
             .withdraw(&self.wallet, ChainId(source), generate_transfer_id(), vec![output])

@@ -2,20 +2,21 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    ChainId, CheckpointClaims, Hash, Position, SignedOperation, Witness, encode, measure_encoding,
+    ChainId, CheckpointClaims, Hash, Position, ProtocolVersion, SignedOperation, Witness, encode,
+    measure_encoding,
 };
 use buttonwood_storage::Store;
 
 use super::packing::{erase_payments, pack_pages, unpack_record};
 use crate::Epoch;
 use crate::history::HistoryForm;
-use crate::rows::{ItemRows, encode_record};
+use crate::rows::{ItemRows, encode_items, encode_record};
 use crate::tables::{self, EpochLocation};
 
 /// The layout holds each Merkle log's nodes of this level, so a proof rehashes one *group* of leaves.
 pub const GROUP_LEVEL: usize = 5;
 pub const GROUP_SIZE: u32 = 1 << GROUP_LEVEL;
-/// The encoded sizes of a list's length, a `Withdrawal` and a `ClaimedExit`.
+/// The encoded sizes of a list's length, a `Withdrawal` and a `ClaimedExit` without a reference.
 const LENGTH_BYTES: usize = 4;
 pub const WITHDRAWAL_BYTES: usize = 85;
 pub const CLAIMED_EXIT_BYTES: usize = 97;
@@ -104,8 +105,8 @@ fn locate_credits(claims: &[CheckpointClaims], mut offset: usize, count: usize) 
 }
 
 /// The encoding of an epoch's operations, which follows its witness in an encoded `EpochRecord`.
-pub struct EncodedOperations {
-    pub bytes: Vec<u8>,
+struct EncodedOperations {
+    bytes: Vec<u8>,
     /// As in the layout, but with offsets in `bytes`.
     groups: Vec<(u32, u32)>,
     /// The offset and the output count of each operation that has outputs.
@@ -113,7 +114,7 @@ pub struct EncodedOperations {
 }
 
 impl EncodedOperations {
-    pub fn new(operations: &[SignedOperation]) -> Self {
+    fn new(operations: &[SignedOperation]) -> Self {
         let mut bytes = Vec::with_capacity(measure_encoding(&operations));
         bytes.extend((operations.len() as u32).to_le_bytes());
         let (mut groups, mut output_count) = (Vec::new(), 0);
@@ -141,9 +142,18 @@ pub struct ArchivableEpoch {
 pub fn encode_for_archive(
     epoch: &Epoch,
     witness: &Witness,
-    operations: EncodedOperations,
+    operations: &[SignedOperation],
     form: HistoryForm,
 ) -> ArchivableEpoch {
+    if witness.version != ProtocolVersion::V1.to_number()
+        || operations.iter().any(|signed| signed.operation.guard.is_some())
+    {
+        // A record's layout locates only payments and outputs at fixed offsets.
+        let section = encode_items(witness, operations);
+        let rows = ItemRows::open(&section).expect("the encoder writes valid rows");
+        return encode_rows_for_archive(epoch, witness, &rows);
+    }
+    let operations = EncodedOperations::new(operations);
     let (executed, input) = (&*epoch.executed, &witness.input);
     let mut bytes = [&epoch.witness[..], &operations.bytes].concat();
     let mut operation_groups = operations.groups;

@@ -22,7 +22,7 @@ use buttonwood_protocol::{
 use buttonwood_storage::StorageError;
 
 pub(super) use self::layout::{
-    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, encode_rows_for_archive,
+    ArchivableEpoch, archive_epoch, encode_for_archive, encode_rows_for_archive,
 };
 use self::layout::{EpochLayout, GROUP_LEVEL, GROUP_SIZE};
 pub(super) use self::packing::unpack_record;

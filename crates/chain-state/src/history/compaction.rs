@@ -13,7 +13,7 @@ use buttonwood_storage::{Store, decode_value};
 
 use super::{BlockExtent, BlockLocation, EpochBlock, HistoryForm};
 use crate::Epoch;
-use crate::archived_epoch::{EncodedOperations, archive_epoch, encode_for_archive};
+use crate::archived_epoch::{archive_epoch, encode_for_archive};
 use crate::tables::{BLOCKS, CERTIFICATES, STAGED_CERTIFICATES, STAGED_RECORDS};
 
 /// A block is stored with the certificate that is this far above its last height. This determines
@@ -96,11 +96,11 @@ fn build_block(epochs: &[StagedEpoch]) -> Option<Vec<u8>> {
 
 fn archive_whole_epoch(store: &mut Store, (certificate, record): &StagedEpoch) {
     let EpochRecord { witness, operations } = decode_value(record);
-    let (epoch, operations) = (Epoch::from_archive(record), EncodedOperations::new(&operations));
+    let epoch = Epoch::from_archive(record);
     archive_epoch(
         store,
         &epoch,
-        &encode_for_archive(&epoch, &witness, operations, HistoryForm::Whole),
+        &encode_for_archive(&epoch, &witness, &operations, HistoryForm::Whole),
     );
     let location = store.append_record(&encode(certificate));
     CERTIFICATES.put(store, &certificate.header.height, &location);

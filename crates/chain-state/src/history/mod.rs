@@ -21,8 +21,7 @@ pub use self::migration::{MigrationProgress, MigrationStep};
 pub use self::recall::{Recall, RecallPlan, find_offload_limit};
 use super::Epoch;
 use super::archived_epoch::{
-    ArchivableEpoch, EncodedOperations, archive_epoch, encode_for_archive, encode_rows_for_archive,
-    unpack_record,
+    ArchivableEpoch, archive_epoch, encode_for_archive, encode_rows_for_archive, unpack_record,
 };
 use super::rows::ItemRows;
 use super::tables::{
@@ -115,9 +114,7 @@ pub fn encode_epoch(
         }
     }
     EncodedEpoch::Archived(match items {
-        EntryItems::Operations(operations) => {
-            encode_for_archive(epoch, witness, EncodedOperations::new(operations), form)
-        }
+        EntryItems::Operations(operations) => encode_for_archive(epoch, witness, operations, form),
         EntryItems::Rows(rows) => encode_rows_for_archive(epoch, witness, rows),
     })
 }

@@ -145,6 +145,9 @@ impl ChainMachine {
         for inclusion in inclusions {
             self.store_certificate(store, inclusion);
         }
+        for (key, record) in &summary.records {
+            tables::RECORDS.put(store, key, record);
+        }
 
         let sources = content.claims.iter().flat_map(|claims| &claims.sources);
         let item_count = summary.keys.len() + sources.map(|it| it.exits.len()).sum::<usize>();

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use buttonwood_protocol::{CheckpointInclusion, EpochRecord, Height, TokenOperation};
+use buttonwood_protocol::{CheckpointInclusion, EpochRecord, Height, RecordChange, TokenOperation};
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
@@ -54,9 +54,15 @@ impl ChainMachine {
             }
         }
 
-        for signed in &record.operations {
-            let key = (signed.compute_sender(), signed.operation.transfer_id);
-            tables::OPERATIONS.delete(store, &key);
+        for signed in record.operations.iter().rev() {
+            let sender = signed.compute_sender();
+            tables::OPERATIONS.delete(store, &(sender, signed.operation.transfer_id));
+            for RecordChange { key, expected, .. } in signed.operation.action.get_record_changes() {
+                match expected {
+                    Some(expected) => tables::RECORDS.put(store, &(sender, *key), expected),
+                    None => tables::RECORDS.delete(store, &(sender, *key)),
+                }
+            }
         }
         for run in split_claim_runs(&reverted.credits).rev() {
             let last = &run[run.len() - 1];

@@ -3,12 +3,15 @@
 //! It accepts only rows whose exits are exactly their operations' outputs, in the protocol's order. So
 //! the header that they give is the one that an audit of the exported operations computes.
 
+use std::collections::VecDeque;
+
 use buttonwood_protocol::{
-    Action, Address, CheckpointClaims, Hash, LedgerBatch, Output, Withdrawal, compute_addresses,
-    hash_single_withdrawals,
+    Action, Address, CheckpointClaims, Hash, LedgerBatch, SignedOperation, Withdrawal,
+    compute_addresses, hash_single_withdrawals,
 };
 
-use super::schema::{EscapedAction, ItemRows, ItemTables, OperationRow};
+use super::extension::ExtensionDecoder;
+use super::schema::{Escape, EscapedAction, ItemRows, ItemTables, OperationRow};
 use super::table::unpack_value;
 use super::{RowError, require};
 use crate::operation_summary::OperationSummary;
@@ -50,19 +53,25 @@ impl OperationPass<'_> {
         Ok(())
     }
 
-    fn decode_escape(&mut self, index: u32, row: &OperationRow) -> Result<Action, RowError> {
+    fn decode_escape(
+        &mut self,
+        index: u32,
+        row: &OperationRow,
+    ) -> Result<SignedOperation, RowError> {
         let ItemRows { tables, section, .. } = self.rows;
-        match unpack_value(&section[tables.escapes.locate_rows(row.escape.clone())])? {
+        let escape = Escape::unpack_from(&section[tables.escapes.locate_rows(row.escape.clone())])?;
+        let action = match escape.action {
             EscapedAction::Outputs(exit_rows) => {
                 exit_rows.iter().try_for_each(|exit_row| self.add_output(index, *exit_row))?;
-                let get_output = |row: &u32| convert_to_output(&self.withdrawals[*row as usize]);
-                Ok(Action::Withdraw { outputs: exit_rows.iter().map(get_output).collect() })
+                let get_output = |row: &u32| self.withdrawals[*row as usize].to_output();
+                Action::Withdraw { outputs: exit_rows.iter().map(get_output).collect() }
             }
             EscapedAction::Verbatim(Action::Withdraw { .. }) => {
-                Err(RowError::Malformed("a withdrawal is stored verbatim"))
+                return Err(RowError::Malformed("a withdrawal is stored verbatim"));
             }
-            EscapedAction::Verbatim(action) => Ok(action),
-        }
+            EscapedAction::Verbatim(action) => action,
+        };
+        Ok(row.to_operation(tables.chain, action, escape.guard))
     }
 
     fn check_exit_order(&self) -> Result<(), RowError> {
@@ -76,7 +85,7 @@ impl OperationPass<'_> {
         let ItemRows { tables, section, .. } = self.rows;
         let singles = self.single_withdrawals.iter().map(|&(operation_row, exit_row)| {
             let row = tables.operations.get_row(section, operation_row);
-            let output = convert_to_output(&self.withdrawals[exit_row as usize]);
+            let output = self.withdrawals[exit_row as usize].to_output();
             (row.get_signer(), row.transfer_id, output)
         });
         let single_hashes = hash_single_withdrawals(tables.chain, singles);
@@ -93,18 +102,14 @@ impl OperationPass<'_> {
     }
 }
 
-#[inline(always)]
-fn convert_to_output(&Withdrawal { destination, payment }: &Withdrawal) -> Output {
-    let (recipient, token, amount) = (payment.recipient, payment.token, payment.amount);
-    Output { destination, recipient, token, amount, claim_mode: payment.claim_mode }
-}
-
 impl ItemRows<'_> {
     pub(super) fn decode_items(&self) -> Result<DecodedItems, RowError> {
-        let Self { tables: ItemTables { operations, order, chain, .. }, section, .. } = self;
+        let Self { tables: ItemTables { operations, order, extensions, .. }, section, .. } = self;
         self.check_operation_rows()?;
         let senders = compute_addresses(operations.iterate_rows(section).map(|it| it.get_signer()));
-        let (withdrawals, owners) = self.decode_withdrawals(&senders)?;
+        let extensions = &section[extensions.locate_rows(0..extensions.get_row_count())];
+        let mut extensions = ExtensionDecoder::new(extensions);
+        let (withdrawals, owners) = self.decode_withdrawals(&senders, &mut extensions)?;
         let mut pass = OperationPass {
             rows: self,
             withdrawals: &withdrawals,
@@ -116,6 +121,7 @@ impl ItemRows<'_> {
         };
         let (mut summary, mut token_operations) =
             (OperationSummary::with_capacity(senders.len()), Vec::new());
+        let mut guarded_signatures = VecDeque::new();
         for (index, order_row) in order.iterate_rows(section).enumerate() {
             let row = operations.get_row(section, order_row.0);
             let key = (senders[order_row.0 as usize], row.transfer_id);
@@ -126,7 +132,10 @@ impl ItemRows<'_> {
                 summary.add_withdrawal(key, 1);
                 continue;
             }
-            let signed = row.to_operation(*chain, pass.decode_escape(order_row.0, &row)?);
+            let signed = pass.decode_escape(order_row.0, &row)?;
+            if signed.operation.guard.is_some() {
+                guarded_signatures.push_back((order_row.0, signed.compute_committed_signature()));
+            }
             pass.escaped_hashes.push((index, signed.compute_content_hash()));
             summary.add_operation(key, &signed.operation.action);
             if let Action::Issue { operation, .. } = signed.operation.action {
@@ -137,7 +146,8 @@ impl ItemRows<'_> {
         let (content_hashes, exit_indexes) = (pass.hash_contents(), pass.exit_indexes);
         let authorizations = order.iterate_rows(section).map(|order_row| {
             let row = operations.get_row(section, order_row.0);
-            (row.valid_until_ms, row.signature)
+            let guarded = guarded_signatures.pop_front_if(|(index, _)| *index == order_row.0);
+            (row.valid_until_ms, guarded.map_or(row.signature, |(_, signature)| signature))
         });
         let batch = LedgerBatch::from_sorted_withdrawals(
             token_operations,
@@ -145,7 +155,9 @@ impl ItemRows<'_> {
             content_hashes,
             authorizations,
         );
-        Ok(DecodedItems { claims: self.decode_claims()?, batch, summary, senders })
+        let claims = self.decode_claims(&mut extensions)?;
+        extensions.check_end()?;
+        Ok(DecodedItems { claims, batch, summary, senders })
     }
 
     /// Requires that the order names each operation row once, and that the escapes fill their table.
@@ -167,28 +179,31 @@ impl ItemRows<'_> {
     fn decode_withdrawals(
         &self,
         senders: &[Address],
+        extensions: &mut ExtensionDecoder,
     ) -> Result<(Vec<Withdrawal>, Vec<u32>), RowError> {
         let Self { tables: ItemTables { operations, exits, .. }, section, .. } = self;
         let count = exits.get_row_count() as usize;
         let (mut withdrawals, mut owners) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for (index, row) in (0u32..).zip(exits.iterate_rows(section)) {
-            row.flags.check_support()?;
+            let output = row.to_output(extensions.decode_next(row.flags, row.extension)?);
             let owner = index.wrapping_sub(row.operation_distance);
             require(owner < operations.get_row_count(), "an exit row names no operation row")?;
             let transfer_id = operations.get_row(section, owner).transfer_id;
-            withdrawals.push(row.to_output().to_withdrawal(senders[owner as usize], transfer_id));
+            withdrawals.push(output.to_withdrawal(senders[owner as usize], transfer_id));
             owners.push(owner);
         }
         Ok((withdrawals, owners))
     }
 
-    fn decode_claims(&self) -> Result<Vec<CheckpointClaims>, RowError> {
+    fn decode_claims(
+        &self,
+        extensions: &mut ExtensionDecoder,
+    ) -> Result<Vec<CheckpointClaims>, RowError> {
         let Self { tables: ItemTables { credits, sources, proofs, .. }, section, .. } = self;
         let mut claims: Vec<CheckpointClaims> = match proofs.get_row_count() {
             0 => Vec::new(),
             length => unpack_value(&section[proofs.locate_rows(0..length)])?,
         };
-        credits.iterate_rows(section).try_for_each(|row| row.flags.check_support())?;
         let (mut source_rows, mut credit_start) = (sources.iterate_rows(section), 0);
         for claims in claims.iter_mut().flat_map(|claims| &mut claims.sources) {
             let row = source_rows.next().filter(|row| {
@@ -198,9 +213,13 @@ impl ItemRows<'_> {
                     && claims.exits.is_empty()
             });
             let row = row.ok_or(RowError::Malformed("a source row does not match its proof"))?;
-            let get_exit =
-                |index| credits.get_row(section, index).to_claimed_exit(row.first_position);
-            claims.exits = (credit_start..row.credit_end).map(get_exit).collect();
+            claims.exits.reserve_exact((row.credit_end - credit_start) as usize);
+            for credit in
+                (credit_start..row.credit_end).map(|index| credits.get_row(section, index))
+            {
+                let reference = extensions.decode_next(credit.flags, credit.extension)?;
+                claims.exits.push(credit.to_claimed_exit(row.first_position, reference));
+            }
             credit_start = row.credit_end;
         }
         let is_complete = source_rows.len() == 0 && credit_start == credits.get_row_count();

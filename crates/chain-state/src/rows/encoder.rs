@@ -4,14 +4,15 @@ use std::mem::take;
 use std::ops::Range;
 
 use buttonwood_protocol::{
-    Action, ChainId, CheckpointClaims, ClaimMode, Output, SignedOperation, WalletKey,
+    Action, ChainId, CheckpointClaims, ClaimMode, Output, PaymentFlags, RegistryVersion,
+    SignedOperation, WalletKey, Witness,
 };
 
+use super::extension::{Extension, append_extensions};
 use super::schema::{
-    CreditRow, EscapedAction, ExitRow, ItemsHeader, OperationRow, OrderRow, PaymentFlags, SourceRow,
+    CreditRow, Escape, EscapedAction, ExitRow, ItemsHeader, OperationRow, OrderRow, SourceRow,
 };
 use super::table::{TableEncoder, append_header, pack_value};
-use crate::EpochEntry;
 
 const UNASSIGNED: u32 = u32::MAX;
 
@@ -73,8 +74,9 @@ impl<'a> RowAssignment<'a> {
         let mut escapes = Vec::new();
         let references = (0..).zip(&self.operation_indexes).map(|(row, &index)| {
             let exit_rows = &self.exit_rows[self.first_outputs[index as usize] as usize..];
-            let escaped = match &operations[index as usize].operation.action {
-                Action::Withdraw { outputs } if outputs.len() == 1 => {
+            let operation = &operations[index as usize].operation;
+            let action = match &operation.action {
+                Action::Withdraw { outputs } if outputs.len() == 1 && operation.guard.is_none() => {
                     return (exit_rows[0] - row, 0..0);
                 }
                 Action::Withdraw { outputs } => {
@@ -83,13 +85,18 @@ impl<'a> RowAssignment<'a> {
                 action => EscapedAction::Verbatim(action.clone()),
             };
             let start = escapes.len() as u32;
-            pack_value(&escaped, &mut escapes);
+            Escape { action, guard: operation.guard.as_deref().copied() }.pack_into(&mut escapes);
             (0, start..escapes.len() as u32)
         });
         (references.collect(), escapes)
     }
 
-    fn add_tables(&self, operations: &[SignedOperation], tables: &mut TableEncoder) -> Vec<u8> {
+    /// Returns the table of escapes, and the exits' part of the table of extensions.
+    fn add_tables(
+        &self,
+        operations: &[SignedOperation],
+        tables: &mut TableEncoder,
+    ) -> (Vec<u8>, Vec<u8>) {
         let (references, escapes) = self.encode_actions(operations);
         tables.add_table(self.operation_indexes.iter().zip(&references).map(
             |(index, (exit_distance, escape))| {
@@ -106,19 +113,27 @@ impl<'a> RowAssignment<'a> {
             },
         ));
         tables.add_table(self.operation_rows.iter().copied().map(OrderRow));
-        tables.add_table((0..).zip(&self.exits).map(|(row, &(output, index))| ExitRow {
+        let mut extension_end = 0;
+        tables.add_table((0..).zip(&self.exits).map(move |(row, &(output, index))| ExitRow {
             operation_distance: row - self.operation_rows[index as usize],
             destination: output.destination,
             token: output.token,
             amount: output.amount,
-            flags: PaymentFlags::new(output.claim_mode),
+            flags: PaymentFlags::new(output.claim_mode, output.reference.is_some()),
+            extension: Extension::allocate_range(output.reference.as_ref(), &mut extension_end),
             recipient: output.recipient,
         }));
-        escapes
+        let mut extensions = Vec::new();
+        append_extensions(self.exits.iter().flat_map(|exit| &exit.0.reference), &mut extensions);
+        (escapes, extensions)
     }
 }
 
-fn add_claim_tables(mut claims: Vec<CheckpointClaims>, tables: &mut TableEncoder) {
+fn add_claim_tables(
+    mut claims: Vec<CheckpointClaims>,
+    tables: &mut TableEncoder,
+    extensions: &mut Vec<u8>,
+) {
     let mut credit_end = 0;
     let sources = claims.iter_mut().flat_map(|claims| &mut claims.sources).map(|claims| {
         credit_end += claims.exits.len() as u32;
@@ -126,30 +141,45 @@ fn add_claim_tables(mut claims: Vec<CheckpointClaims>, tables: &mut TableEncoder
         (SourceRow { credit_end, chain, first_position }, take(&mut claims.exits))
     });
     let sources = Vec::from_iter(sources);
-    tables.add_table(sources.iter().flat_map(|(source, exits)| {
-        exits.iter().map(|exit| CreditRow::new(exit, source.first_position))
+    let credits =
+        sources.iter().flat_map(|(source, exits)| exits.iter().map(move |exit| (source, exit)));
+    let mut extension_end = extensions.len() as u32;
+    tables.add_table(credits.clone().map(move |(source, exit)| {
+        let extension =
+            Extension::allocate_range(exit.payment.reference.as_ref(), &mut extension_end);
+        CreditRow::new(exit, source.first_position, extension)
     }));
+    append_extensions(credits.flat_map(|(_, exit)| &exit.payment.reference), extensions);
     tables.add_table(sources.iter().map(|(source, _)| *source));
     let mut proofs = Vec::new();
     if !claims.is_empty() {
         pack_value(&claims, &mut proofs);
     }
-    tables.add_table(proofs.iter().copied());
+    tables.add_bytes(&proofs);
 }
 
-/// Appends the item section of `entry`, whose `claims` the caller has taken out of it.
+/// Appends the item section of an epoch. `assignment` is that of `operations`.
 pub fn append_items(
-    chain: ChainId,
-    entry: &EpochEntry,
+    (chain, timestamp_ms, registry_version): (ChainId, u64, RegistryVersion),
+    operations: &[SignedOperation],
     claims: Vec<CheckpointClaims>,
     assignment: &RowAssignment,
     bytes: &mut Vec<u8>,
 ) {
     let mut tables = TableEncoder::new(bytes);
-    let escapes = assignment.add_tables(&entry.operations, &mut tables);
-    add_claim_tables(claims, &mut tables);
-    tables.add_table(escapes.iter().copied());
-    let (&EpochEntry { timestamp_ms, registry_version, .. }, tables) =
-        (entry, tables.into_shapes());
+    let (escapes, mut extensions) = assignment.add_tables(operations, &mut tables);
+    add_claim_tables(claims, &mut tables, &mut extensions);
+    tables.add_bytes(&escapes);
+    tables.add_bytes(&extensions);
+    let tables = tables.into_shapes();
     append_header(&ItemsHeader { chain, timestamp_ms, registry_version, tables }, bytes);
+}
+
+/// Returns the item section of an epoch whose entry had no rows.
+pub fn encode_items(witness: &Witness, operations: &[SignedOperation]) -> Vec<u8> {
+    let (input, mut bytes) = (&witness.input, Vec::new());
+    let header = (witness.previous.header.chain, input.timestamp_ms, input.registry_version);
+    let assignment = RowAssignment::new(operations);
+    append_items(header, operations, input.claims.clone(), &assignment, &mut bytes);
+    bytes
 }

@@ -102,7 +102,8 @@ pub fn encode_entry(
             + OPERATION_CAPACITY_BYTES * hashes.len()
             + CREDIT_CAPACITY_BYTES * (wallet_count as usize - hashes.len()),
     );
-    append_items(chain, &entry, claims, &assignment, bytes);
+    let header = (chain, entry.timestamp_ms, entry.registry_version);
+    append_items(header, &entry.operations, claims, &assignment, bytes);
 
     let mut wallets = Vec::new();
     let balances = Vec::from_iter(changes.balances.iter().map(|&((wallet, token), amount)| {

@@ -6,6 +6,7 @@
 mod decoder;
 mod encoder;
 mod entry;
+mod extension;
 mod reader;
 mod record;
 mod schema;
@@ -13,6 +14,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+pub use self::encoder::encode_items;
 pub use self::entry::{DecodedEntry, RowEntry, encode_entry};
 pub use self::reader::{ByteSource, RowReader};
 pub use self::record::{RECORD_ROWS_OFFSET, ROW_RECORD_TAG, encode_record, regenerate_record};

@@ -3,11 +3,14 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use buttonwood_protocol::{Action, Exit, SignedOperation, Withdrawal, compute_addresses};
+use buttonwood_protocol::{
+    Action, Exit, Output, Reference, SignedOperation, Withdrawal, compute_addresses, decode,
+};
 use buttonwood_storage::StorageError;
 
-use super::schema::{EscapedAction, ItemRows, ItemTables, OperationRow};
-use super::table::{Row, Table, unpack_value};
+use super::extension::Extension;
+use super::schema::{Escape, EscapedAction, ExitRow, ItemRows, ItemTables, OperationRow};
+use super::table::{Row, Table};
 
 /// Scattered rows are read as one range if that has at most this many rows for each of them.
 const MAX_SPREAD: usize = 4;
@@ -54,15 +57,46 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         Ok(indexes.map(decode_row).collect())
     }
 
+    /// Returns the reference in each of `extensions`.
+    fn read_references(
+        &self,
+        extensions: impl Iterator<Item = Extension> + Clone,
+    ) -> Result<Vec<Option<Reference>>, StorageError> {
+        let read_bytes = |range| self.source.read_range(self.tables.extensions.locate_rows(range));
+        let ranges = extensions.map(|it| (it.length > 0).then(|| it.get_range()));
+        let present = ranges.clone().flatten();
+        let start = present.clone().map(|range| range.start).min().unwrap_or(0);
+        let span = start..present.clone().map(|range| range.end).max().unwrap_or(0);
+        let is_dense = span.len() < MAX_SPREAD * present.map(|range| range.len()).sum::<usize>();
+        let span_bytes = is_dense.then(|| read_bytes(span)).transpose()?;
+        collect_reads(ranges.map(|range| {
+            let Some(range) = range else { return Ok(None) };
+            let reference = match &span_bytes {
+                Some(bytes) => decode(&bytes[(range.start - start) as usize..][..range.len()]),
+                None => decode(&read_bytes(range)?),
+            };
+            Ok(Some(reference.expect("the decoder accepted the extension")))
+        }))
+    }
+
+    fn read_outputs(
+        &self,
+        exits: &[ExitRow],
+    ) -> Result<impl Iterator<Item = Output>, StorageError> {
+        let references = self.read_references(exits.iter().map(|exit| exit.extension))?;
+        Ok(exits.iter().zip(references).map(|(exit, reference)| exit.to_output(reference)))
+    }
+
     pub fn read_withdrawals(&self, indexes: Range<u32>) -> Result<Vec<Withdrawal>, StorageError> {
         let exits = self.read_rows(&self.tables.exits, indexes.clone())?;
         let owners =
             indexes.zip(&exits).map(|(index, it)| index.wrapping_sub(it.operation_distance));
+        let outputs = self.read_outputs(&exits);
         let operations = self.read_rows(&self.tables.operations, owners)?;
         let senders = compute_addresses(operations.iter().map(OperationRow::get_signer));
-        let parts = exits.iter().zip(senders).zip(&operations);
-        Ok(Vec::from_iter(parts.map(|((exit, sender), operation)| {
-            exit.to_output().to_withdrawal(sender, operation.transfer_id)
+        let parts = outputs?.zip(senders).zip(&operations);
+        Ok(Vec::from_iter(parts.map(|((output, sender), operation)| {
+            output.to_withdrawal(sender, operation.transfer_id)
         })))
     }
 
@@ -70,34 +104,43 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         let ItemTables { credits, sources, chain, .. } = self.tables;
         let credits = self.read_rows(credits, indexes.clone());
         let sources = self.read_rows(sources, 0..sources.get_row_count())?;
-        Ok(Vec::from_iter(indexes.zip(credits?).map(|(index, credit)| {
-            let source = &sources[sources.partition_point(|source| source.credit_end <= index)];
-            credit.to_claimed_exit(source.first_position).to_exit(source.chain, *chain)
-        })))
+        let credits = credits?;
+        let references = self.read_references(credits.iter().map(|credit| credit.extension))?;
+        Ok(Vec::from_iter(indexes.zip(credits).zip(references).map(
+            |((index, credit), reference)| {
+                let source = &sources[sources.partition_point(|source| source.credit_end <= index)];
+                credit
+                    .to_claimed_exit(source.first_position, reference)
+                    .to_exit(source.chain, *chain)
+            },
+        )))
     }
 
     /// `indexes` are in execution order. A withdrawal with one output is given in escaped form too.
     fn read_actions(
         &self,
         indexes: Range<u32>,
-    ) -> Result<Vec<(OperationRow, EscapedAction)>, StorageError> {
+    ) -> Result<Vec<(OperationRow, Escape)>, StorageError> {
         let order = self.read_rows(&self.tables.order, indexes)?;
         let rows = self.read_rows(&self.tables.operations, order.iter().map(|row| row.0))?;
         collect_reads(order.iter().zip(rows).map(|(index, row)| {
-            let action = if row.escape.is_empty() {
-                EscapedAction::Outputs(vec![index.0 + row.exit_distance])
+            let escape = if row.escape.is_empty() {
+                Escape {
+                    action: EscapedAction::Outputs(vec![index.0 + row.exit_distance]),
+                    guard: None,
+                }
             } else {
                 let range = self.tables.escapes.locate_rows(row.escape.clone());
-                unpack_value(&self.source.read_range(range)?)
+                Escape::unpack_from(&self.source.read_range(range)?)
                     .expect("the decoder accepted the escape")
             };
-            Ok((row, action))
+            Ok((row, escape))
         }))
     }
 
     /// Returns the index among the exits of each output of the operation at `index`.
     pub fn read_exit_indexes(&self, index: u32) -> Result<Vec<u32>, StorageError> {
-        Ok(match self.read_actions(index..index + 1)?.remove(0).1 {
+        Ok(match self.read_actions(index..index + 1)?.remove(0).1.action {
             EscapedAction::Outputs(exit_rows) => exit_rows,
             EscapedAction::Verbatim(_) => Vec::new(),
         })
@@ -108,21 +151,21 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         indexes: Range<u32>,
     ) -> Result<Vec<SignedOperation>, StorageError> {
         let (actions, mut exit_rows) = (self.read_actions(indexes)?, Vec::new());
-        for (_, action) in &actions {
+        for (_, Escape { action, .. }) in &actions {
             if let EscapedAction::Outputs(rows) = action {
                 exit_rows.extend_from_slice(rows);
             }
         }
         let exits = self.read_rows(&self.tables.exits, exit_rows.into_iter())?;
-        let mut outputs = exits.iter().map(|exit| exit.to_output());
-        Ok(Vec::from_iter(actions.into_iter().map(|(row, action)| {
+        let mut outputs = self.read_outputs(&exits)?;
+        Ok(Vec::from_iter(actions.into_iter().map(|(row, Escape { action, guard })| {
             let action = match action {
                 EscapedAction::Outputs(rows) => {
                     Action::Withdraw { outputs: outputs.by_ref().take(rows.len()).collect() }
                 }
                 EscapedAction::Verbatim(action) => action,
             };
-            row.to_operation(self.tables.chain, action)
+            row.to_operation(self.tables.chain, action, guard)
         })))
     }
 }

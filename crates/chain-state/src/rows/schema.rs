@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimMode, ClaimedExit, Operation, Output, Payment, Position,
-    PublicKey, RegistryVersion, Signature, SignedOperation, TokenId, TransferId, WalletKey,
+    Action, Address, Amount, ChainId, ClaimedExit, Operation, Output, Payment, PaymentFlags,
+    Position, PublicKey, RecordGuard, Reference, RegistryVersion, Signature, SignedOperation,
+    TokenId, TransferId, WalletKey, decode,
 };
 
-use super::table::{Row, Table, TableDirectory, TableShape, split_header};
+use super::extension::Extension;
+use super::table::{Row, Table, TableDirectory, TableShape, pack_value, split_header};
 use super::{RowError, require};
+use crate::zero_runs::unpack_zero_runs;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct ItemsHeader {
@@ -26,15 +29,17 @@ pub struct ItemTables {
     /// In execution order.
     pub(super) order: Table<OrderRow, 1>,
     /// In order of position.
-    pub(super) exits: Table<ExitRow, 6>,
+    pub(super) exits: Table<ExitRow, 8>,
     /// In the order of `claim_root`.
-    pub(super) credits: Table<CreditRow, 6>,
+    pub(super) credits: Table<CreditRow, 8>,
     /// One for each `SourceClaims`.
     pub(super) sources: Table<SourceRow, 3>,
     /// The packed `Vec<CheckpointClaims>` without its exits, unless that is empty.
     pub(super) proofs: Table<u8, 0>,
-    /// Each packed [`EscapedAction`], in the order of the operation rows.
+    /// Each packed [`Escape`], in the order of the operation rows.
     pub(super) escapes: Table<u8, 0>,
+    /// The bytes of each [`Extension`]: those of the exit rows, then those of the credit rows.
+    pub(super) extensions: Table<u8, 0>,
     byte_count: usize,
 }
 
@@ -50,6 +55,7 @@ impl ItemTables {
             sources: directory.open_next()?,
             proofs: directory.open_next()?,
             escapes: directory.open_next()?,
+            extensions: directory.open_next()?,
             byte_count: directory.into_byte_count()?,
         })
     }
@@ -64,7 +70,7 @@ pub struct ItemRows<'a> {
 }
 
 impl<'a> ItemRows<'a> {
-    pub(super) fn open(section: &'a [u8]) -> Result<Self, RowError> {
+    pub(crate) fn open(section: &'a [u8]) -> Result<Self, RowError> {
         let (header, body) = split_header(section)?;
         let tables = ItemTables::open(&header)?;
         require(tables.byte_count == body.len(), "the item tables do not fill their section")?;
@@ -72,7 +78,32 @@ impl<'a> ItemRows<'a> {
     }
 }
 
-/// Any action but a withdrawal with one output.
+/// Of any operation but a withdrawal with one output and no guard.
+pub struct Escape {
+    pub action: EscapedAction,
+    /// Its bytes follow those of the action, without a tag.
+    pub guard: Option<RecordGuard>,
+}
+
+impl Escape {
+    pub fn pack_into(&self, table: &mut Vec<u8>) {
+        match &self.guard {
+            None => pack_value(&self.action, table),
+            Some(guard) => pack_value(&(&self.action, guard), table),
+        }
+    }
+
+    pub fn unpack_from(packed: &[u8]) -> Result<Self, RowError> {
+        let escape = unpack_zero_runs(packed).and_then(|bytes| {
+            let mut remaining = &bytes[..];
+            let action = EscapedAction::deserialize(&mut remaining).ok()?;
+            let guard = (!remaining.is_empty()).then(|| decode(remaining)).transpose().ok()?;
+            Some(Self { action, guard })
+        });
+        escape.ok_or(RowError::Malformed("an escape does not decode"))
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum EscapedAction {
     /// A withdrawal, by the exit row of each output.
@@ -91,32 +122,12 @@ pub fn build_token(issuer: u128, index: u128) -> TokenId {
     TokenId { issuer: ChainId(issuer as u32), index: index as u32 }
 }
 
-/// The last byte of an encoded `Payment` or `Output`.
-#[derive(Clone, Copy)]
-pub struct PaymentFlags(u8);
-
-impl PaymentFlags {
-    const MANUAL: u8 = 1;
-
-    pub fn new(claim_mode: ClaimMode) -> Self {
-        Self(if claim_mode == ClaimMode::Manual { Self::MANUAL } else { 0 })
-    }
-
-    pub fn check_support(self) -> Result<(), RowError> {
-        (self.0 <= Self::MANUAL).then_some(()).ok_or(RowError::Unsupported("payment flag"))
-    }
-
-    fn get_claim_mode(self) -> ClaimMode {
-        if self.0 & Self::MANUAL == 0 { ClaimMode::Automatic } else { ClaimMode::Manual }
-    }
-}
-
 #[derive(Clone)]
 pub struct OperationRow {
     pub valid_until_ms: u64,
     /// Without an escape, the index of its exit row less that of this row.
     pub exit_distance: u32,
-    /// In the table of escapes. It is empty for a withdrawal with one output.
+    /// In the table of escapes. It is empty for a withdrawal with one output and no guard.
     pub escape: Range<u32>,
     pub key: PublicKey,
     pub transfer_id: TransferId,
@@ -128,9 +139,15 @@ impl OperationRow {
         WalletKey::Ed25519(self.key)
     }
 
-    pub fn to_operation(&self, chain: ChainId, action: Action) -> SignedOperation {
+    pub fn to_operation(
+        &self,
+        chain: ChainId,
+        action: Action,
+        guard: Option<RecordGuard>,
+    ) -> SignedOperation {
         let Self { transfer_id, valid_until_ms, signature, .. } = *self;
-        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let operation =
+            Operation { chain, transfer_id, valid_until_ms, guard: guard.map(Box::new), action };
         SignedOperation { signer: self.get_signer(), operation, signature }
     }
 }
@@ -189,25 +206,42 @@ pub struct ExitRow {
     pub token: TokenId,
     pub amount: Amount,
     pub flags: PaymentFlags,
+    pub extension: Extension,
     pub recipient: Address,
 }
 
 impl ExitRow {
     #[inline(always)]
-    pub fn to_output(self) -> Output {
+    pub fn to_output(self, reference: Option<Reference>) -> Output {
         let Self { destination, recipient, token, amount, flags, .. } = self;
-        Output { destination, recipient, token, amount, claim_mode: flags.get_claim_mode() }
+        Output {
+            destination,
+            recipient,
+            token,
+            amount,
+            claim_mode: flags.get_claim_mode(),
+            reference,
+        }
     }
 }
 
-impl Row<6> for ExitRow {
+impl Row<8> for ExitRow {
     const FIELD_BYTES: usize = 20;
 
     #[inline(always)]
-    fn get_numbers(&self) -> [u128; 6] {
-        let Self { operation_distance, destination, token, amount, flags, .. } = *self;
+    fn get_numbers(&self) -> [u128; 8] {
+        let Self { operation_distance, destination, token, amount, flags, extension, .. } = *self;
         let (issuer, index) = (token.issuer.0.into(), token.index.into());
-        [operation_distance.into(), destination.0.into(), issuer, index, amount.0, flags.0.into()]
+        [
+            operation_distance.into(),
+            destination.0.into(),
+            issuer,
+            index,
+            amount.0,
+            flags.0.into(),
+            extension.offset.into(),
+            extension.length.into(),
+        ]
     }
 
     #[inline(always)]
@@ -216,14 +250,15 @@ impl Row<6> for ExitRow {
     }
 
     #[inline(always)]
-    fn from_parts(numbers: [u128; 6], fields: &[u8]) -> Self {
-        let [distance, destination, issuer, index, amount, flags] = numbers;
+    fn from_parts(numbers: [u128; 8], fields: &[u8]) -> Self {
+        let [distance, destination, issuer, index, amount, flags, offset, length] = numbers;
         Self {
             operation_distance: distance as u32,
             destination: ChainId(destination as u32),
             token: build_token(issuer, index),
             amount: Amount(amount),
             flags: PaymentFlags(flags as u8),
+            extension: Extension { offset: offset as u32, length: length as u32 },
             recipient: Address(read_field(fields, 0)),
         }
     }
@@ -238,6 +273,7 @@ pub struct CreditRow {
     token: TokenId,
     amount: Amount,
     pub flags: PaymentFlags,
+    pub extension: Extension,
     sender: Address,
     pub recipient: Address,
     transfer_id: TransferId,
@@ -245,14 +281,16 @@ pub struct CreditRow {
 
 impl CreditRow {
     #[inline(always)]
-    pub fn new(exit: &ClaimedExit, first_position: Position) -> Self {
-        let Payment { sender, recipient, token, amount, transfer_id, claim_mode } = exit.payment;
+    pub fn new(exit: &ClaimedExit, first_position: Position, extension: Extension) -> Self {
+        let Payment { sender, recipient, token, amount, transfer_id, claim_mode, .. } =
+            exit.payment;
         Self {
             exit_index: exit.position.0.wrapping_sub(first_position.0),
             range_length: exit.position.0.wrapping_sub(exit.range_start.0),
             token,
             amount,
-            flags: PaymentFlags::new(claim_mode),
+            flags: PaymentFlags::new(claim_mode, exit.payment.reference.is_some()),
+            extension,
             sender,
             recipient,
             transfer_id,
@@ -260,26 +298,47 @@ impl CreditRow {
     }
 
     #[inline(always)]
-    pub fn to_claimed_exit(self, first_position: Position) -> ClaimedExit {
+    pub fn to_claimed_exit(
+        self,
+        first_position: Position,
+        reference: Option<Reference>,
+    ) -> ClaimedExit {
         let Self { sender, recipient, token, amount, transfer_id, flags, .. } = self;
         let (position, claim_mode) =
             (first_position.0.wrapping_add(self.exit_index), flags.get_claim_mode());
         ClaimedExit {
             position: Position(position),
             range_start: Position(position.wrapping_sub(self.range_length)),
-            payment: Payment { sender, recipient, token, amount, transfer_id, claim_mode },
+            payment: Payment {
+                sender,
+                recipient,
+                token,
+                amount,
+                transfer_id,
+                claim_mode,
+                reference,
+            },
         }
     }
 }
 
-impl Row<6> for CreditRow {
+impl Row<8> for CreditRow {
     const FIELD_BYTES: usize = 56;
 
     #[inline(always)]
-    fn get_numbers(&self) -> [u128; 6] {
-        let Self { exit_index, range_length, token, amount, flags, .. } = *self;
+    fn get_numbers(&self) -> [u128; 8] {
+        let Self { exit_index, range_length, token, amount, flags, extension, .. } = *self;
         let (issuer, index) = (token.issuer.0.into(), token.index.into());
-        [exit_index.into(), range_length.into(), issuer, index, amount.0, flags.0.into()]
+        [
+            exit_index.into(),
+            range_length.into(),
+            issuer,
+            index,
+            amount.0,
+            flags.0.into(),
+            extension.offset.into(),
+            extension.length.into(),
+        ]
     }
 
     #[inline(always)]
@@ -290,14 +349,15 @@ impl Row<6> for CreditRow {
     }
 
     #[inline(always)]
-    fn from_parts(numbers: [u128; 6], fields: &[u8]) -> Self {
-        let [exit_index, range_length, issuer, index, amount, flags] = numbers;
+    fn from_parts(numbers: [u128; 8], fields: &[u8]) -> Self {
+        let [exit_index, range_length, issuer, index, amount, flags, offset, length] = numbers;
         Self {
             exit_index: exit_index as u64,
             range_length: range_length as u64,
             token: build_token(issuer, index),
             amount: Amount(amount),
             flags: PaymentFlags(flags as u8),
+            extension: Extension { offset: offset as u32, length: length as u32 },
             sender: Address(read_field(fields, 0)),
             recipient: Address(read_field(fields, 20)),
             transfer_id: TransferId(read_field(fields, 40)),

@@ -134,6 +134,12 @@ impl<'a> TableEncoder<'a> {
         self.shapes.push(TableShape { row_count: row_count as u32, columns });
     }
 
+    /// [`Self::add_table`] for a table that only holds bytes.
+    pub fn add_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.shapes.push(TableShape { row_count: bytes.len() as u32, columns: Vec::new() });
+    }
+
     /// Returns the shapes up to the last table that has a row.
     pub fn into_shapes(mut self) -> Vec<TableShape> {
         while self.shapes.pop_if(|shape| shape.row_count == 0).is_some() {}

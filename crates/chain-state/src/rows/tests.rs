@@ -4,16 +4,18 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use buttonwood_merkle::hash_parts;
-use buttonwood_protocol::{ChainId, ClaimMode, Height, Position, TransferKind, encode};
+use buttonwood_protocol::{
+    ChainId, ClaimMode, Height, PaymentFlags, Position, TransferKind, encode,
+};
 use buttonwood_replication::StateMachine;
 use buttonwood_storage::{Key, Value};
 use bytes::Bytes;
 
-use super::schema::{ExitRow, PaymentFlags};
+use super::schema::ExitRow;
 use super::table::{Row, Table, TableDirectory, TableEncoder, append_header};
 use super::*;
-use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS};
-use crate::testing::{TestChain, build_row_command};
+use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS, RECORDS};
+use crate::testing::{FIRST_UPGRADED_SEED, TestChain, build_row_command};
 use crate::{
     ChainMachine, Command, Epoch, EpochReader, EpochSource, ItemReader, ProvenKind, SealedEpoch,
 };
@@ -106,11 +108,56 @@ fn read_answers(reader: &dyn EpochReader, epoch: &Epoch, chain: &TestChain) -> V
 
 #[test]
 fn rows_give_the_headers_witnesses_tables_exports_and_proofs_of_the_old_entry() {
+    compare_entry_forms(0);
+}
+
+#[test]
+fn both_entry_forms_keep_references_records_and_guards_in_blocks_and_in_the_archive() {
+    let pair = compare_entry_forms(FIRST_UPGRADED_SEED);
+    assert!(!BLOCKS.list_after(&pair.rows.store, None, 1).is_empty());
+    let heights = pair.old.certificates.iter().map(|certificate| certificate.header.height);
+    let epochs =
+        heights.flat_map(|height| locate_epoch(&pair.rows, height).read_records().unwrap());
+    let operations =
+        Vec::from_iter(epochs.flat_map(|it| it.record.operations).map(|it| it.operation));
+    assert!(operations.iter().any(|it| it.guard.is_some() && it.measure_references() > 0));
+    assert!(operations.iter().any(|it| it.action.get_local_reference().is_some()));
+    assert!(operations.iter().any(|it| !it.action.get_record_changes().is_empty()));
+}
+
+#[test]
+fn rewinding_restores_records_and_replaying_sets_them_again() {
+    let (mut chain, mut states, mut epochs) = (TestChain::new(), Vec::new(), Vec::new());
+    let read_state = |chain: &TestChain| {
+        (RECORDS.list_after(&chain.store, None, usize::MAX), chain.machine.get_header_hash())
+    };
+    for seed in FIRST_UPGRADED_SEED..FIRST_UPGRADED_SEED + 8 {
+        states.push(read_state(&chain));
+        let command = build_row_command(chain.seal_random_epoch(seed, 40, seed % 4 > 0), None);
+        chain.machine.apply(&mut chain.store, &command).unwrap();
+    }
+    states.push(read_state(&chain));
+    assert!(states.windows(2).all(|pair| pair[0].0 != pair[1].0));
+    for height in [7, 4, 1, 0] {
+        chain.machine.rewind_to(&mut chain.store, Height(height), |epoch| epochs.push(epoch));
+        assert_eq!(read_state(&chain), states[height as usize]);
+    }
+    for expected in &states[1..] {
+        chain.machine.replay_epoch(&mut chain.store, epochs.pop().unwrap(), chain.form);
+        assert_eq!(read_state(&chain), *expected);
+    }
+}
+
+fn compare_entry_forms(seed_offset: u64) -> ChainPair {
     let mut pair = ChainPair::new();
     let counts = [3, 0, 1, 2, 70, 33, 1_500, 32, 5, 1_400, 300, 1, 1, 0, 64, 9, 0, 0];
     for (seed, count) in (1..).zip(counts.into_iter().cycle().take(2 * counts.len())) {
         // The second pass archives even the small epochs alone.
-        pair.apply_epoch(seed + u64::from(seed > 18), count, seed > 18 || seed % 5 == 0);
+        pair.apply_epoch(
+            seed_offset + seed + u64::from(seed > 18),
+            count,
+            seed > 18 || seed % 5 == 0,
+        );
     }
     pair.check_tables();
     let mut archived_count = 0;
@@ -125,12 +172,17 @@ fn rows_give_the_headers_witnesses_tables_exports_and_proofs_of_the_old_entry() 
         assert!(
             read_answers(&archived, epoch, &pair.old) == read_answers(&**epoch, epoch, &pair.old)
         );
+        if let EpochSource::Archived(source) = locate_epoch(&pair.old, height) {
+            let answers = read_answers(&source.open().unwrap(), epoch, &pair.old);
+            assert!(answers == read_answers(&**epoch, epoch, &pair.old));
+        }
         for (index, signed) in (0..).zip(&expected[0].record.operations) {
             assert_eq!(archived.read_operation(index).as_ref(), Ok(signed));
         }
         archived_count += 1;
     }
     assert_eq!(archived_count, 21);
+    pair
 }
 
 #[test]
@@ -279,7 +331,7 @@ fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
     let unsorted = Some(RowError::Malformed("the exit rows are not the stably sorted outputs"));
     assert_eq!(decode_with_exits(&|exits| exits[0].destination = ChainId(9)), unsorted);
     // The keys then ascend, but the outputs of one key are not in execution order.
-    let flags = PaymentFlags::new(ClaimMode::Automatic);
+    let flags = PaymentFlags::new(ClaimMode::Automatic, false);
     assert_eq!(
         decode_with_exits(&|exits| exits.iter_mut().for_each(|it| it.flags = flags)),
         unsorted
@@ -289,11 +341,16 @@ fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
     assert_eq!(decode_with_exits(&|exits| _ = exits.pop()), foreign);
     let unowned = Some(RowError::Malformed("an exit row is no output"));
     assert_eq!(decode_with_exits(&|exits| exits.push(exits[0])), unowned);
-    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 2], &[0; 20]);
+    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 2, 0, 0], &[0; 20]);
     assert_eq!(
         decode_with_exits(&|it| it[0] = flagged),
         Some(RowError::Unsupported("payment flag"))
     );
+    let unannounced = Some(RowError::Malformed("no flag announces an extension"));
+    assert_eq!(decode_with_exits(&|exits| exits[0].extension.length = 2), unannounced);
+    let flags = PaymentFlags::new(ClaimMode::Automatic, true);
+    let missing = Some(RowError::Malformed("an extension is no reference"));
+    assert_eq!(decode_with_exits(&|exits| exits[0].flags = flags), missing);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

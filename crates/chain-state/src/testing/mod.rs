@@ -14,7 +14,7 @@ use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
 
-pub use self::random_epochs::build_row_command;
+pub use self::random_epochs::{FIRST_UPGRADED_SEED, build_row_command};
 use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
 use super::{ChainMachine, Epoch};
@@ -66,7 +66,8 @@ impl TestChain {
             let (destination, claim_mode) =
                 (ChainId(1 + u32::from(item % 2)), ClaimMode::Automatic);
             let (index, cap) = ((height as u32) << 16 | u32::from(item), Amount(1 << 40));
-            let output = Output { destination, recipient, token, amount, claim_mode };
+            let output =
+                Output { destination, recipient, token, amount, claim_mode, reference: None };
             let mut outputs = vec![output];
             if item == 400 {
                 let (claim_mode, amount) = (ClaimMode::Manual, Amount(9));
@@ -85,8 +86,14 @@ impl TestChain {
         };
         let operations = (0..).zip((0..count).flat_map(list_actions)).map(|(index, action)| {
             let transfer_id = TransferId((u128::from(height) << 64 | index).to_be_bytes());
-            Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action }
-                .sign(self.network.registry.get_network(), &derive_key("wallet", 0))
+            Operation {
+                chain: ChainId(0),
+                transfer_id,
+                valid_until_ms: u64::MAX,
+                action,
+                guard: None,
+            }
+            .sign(self.network.registry.get_network(), &derive_key("wallet", 0))
         });
         let epoch = self.complete_epoch(input, operations.collect());
         self.machine.replay_epoch(&mut self.store, epoch, self.form)

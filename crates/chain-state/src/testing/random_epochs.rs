@@ -2,17 +2,22 @@
 
 use buttonwood_merkle::hash_parts;
 use buttonwood_messages::ErrorCode;
+use buttonwood_protocol::limits::MAX_REFERENCE_BYTES;
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, ClaimBundle, ClaimMode, Height, Operation, Output,
-    SignedOperation, TokenId, TokenOperation, TransferId, Withdrawal, hash_operations,
+    RecordChange, RecordGuard, RecordKey, RecordRunId, Reference, SignedOperation, TokenId,
+    TokenOperation, TransferId, WalletRecord, Withdrawal, hash_operations,
 };
 use bytes::Bytes;
 
 use super::TestChain;
+use crate::tables::RECORDS;
 use crate::{PreparedEpoch, PreparedEpochs, Refusal, RefusalChanges, RunId, SealedEpoch};
 
 const WALLET_COUNT: u128 = 9;
+/// This and every higher seed also draws references, records and guards.
+pub const FIRST_UPGRADED_SEED: u64 = 1 << 16;
 /// Each chain issues it in full with its first epoch here.
 const WIDE_TOKEN_INDEX: u32 = u32::MAX;
 const CREATE_WIDE_TOKEN: TokenOperation = TokenOperation::Create {
@@ -51,7 +56,17 @@ impl Generator {
             token,
             amount: Amount(1 + self.draw_below(1 << bit_count)),
             claim_mode: [ClaimMode::Automatic, ClaimMode::Manual][self.draw_below(2) as usize],
+            reference: self.draw_reference(),
         }
+    }
+
+    fn draw_reference(&mut self) -> Option<Reference> {
+        if self.seed < FIRST_UPGRADED_SEED || self.draw_below(3) == 0 {
+            return None;
+        }
+        let text = format!("é{:x}", self.draw_below(u128::MAX)).repeat(4);
+        let length = 2 + self.draw_below(MAX_REFERENCE_BYTES as u128 - 1) as usize;
+        Some(text[..text.floor_char_boundary(length)].parse().unwrap())
     }
 
     fn draw_transfer_id(&mut self) -> TransferId {
@@ -65,10 +80,10 @@ impl Generator {
                 let destination = ChainId(1 + self.draw_below(2) as u32);
                 self.draw_output(ChainId(0), destination)
             }));
-        let Output { recipient, token, amount, .. } = outputs[0];
+        let Output { recipient, token, amount, reference, .. } = outputs[0];
         let (index, cap) = (1 + self.draw_below(3) as u32, Amount(1 << 120));
         match kind {
-            2 | 3 => Action::Transfer { recipient, token, amount },
+            2 | 3 => Action::new_transfer(recipient, token, amount, reference),
             4 => Action::Issue {
                 recipient,
                 operation: TokenOperation::Create { index, amount, cap },
@@ -88,14 +103,37 @@ impl TestChain {
         };
         let actions =
             Vec::from_iter(first_action.into_iter().chain((0..count).map(|_| draw_action())));
-        Vec::from_iter(actions.into_iter().map(|(signer, action)| {
+        let key = RecordKey([(generator.seed % 3) as u8; 16]);
+        let mut record = RECORDS.get(&self.store, &(derive_wallet(0), key));
+        Vec::from_iter(actions.into_iter().map(|(signer, mut action)| {
+            let mut guard = None;
+            if generator.seed >= FIRST_UPGRADED_SEED && signer == 0 {
+                match (generator.draw_below(4), &action) {
+                    (_, Action::Issue { .. }) | (0, _) => {}
+                    (1, _) => {
+                        let run_id = RecordRunId(generator.draw_transfer_id().0);
+                        let value = vec![7; generator.draw_below(129) as usize];
+                        let next = WalletRecord { run_id, value };
+                        let expected = record.replace(next.clone());
+                        let changes = vec![RecordChange { key, expected, record: next }];
+                        action = Action::SetRecords { held_token: TOKEN, changes };
+                    }
+                    _ => guard = record.as_ref().map(|it| RecordGuard { key, run_id: it.run_id }),
+                }
+            }
             let valid_until_ms = match generator.is_plain || generator.draw_below(9) > 0 {
                 true => self.network.genesis.time_ms + 60_000 + generator.draw_below(1_000) as u64,
                 false => u64::MAX,
             };
             let transfer_id = generator.draw_transfer_id();
-            Operation { chain: ChainId(0), transfer_id, valid_until_ms, action }
-                .sign(self.network.registry.get_network(), &derive_key("wallet", signer as _))
+            Operation {
+                chain: ChainId(0),
+                transfer_id,
+                valid_until_ms,
+                action,
+                guard: guard.map(Box::new),
+            }
+            .sign(self.network.registry.get_network(), &derive_key("wallet", signer as _))
         }))
     }
 

@@ -106,10 +106,10 @@ impl VerifiedOperation {
     /// Returns the wallets whose balance on this chain it can change. The two may be equal.
     pub fn get_wallets(&self) -> [Address; 2] {
         match self.signed.operation.action {
-            Action::Transfer { recipient, .. } | Action::Issue { recipient, .. } => {
-                [self.hashes.sender, recipient]
-            }
-            Action::Withdraw { .. } => [self.hashes.sender; 2],
+            Action::Transfer { recipient, .. }
+            | Action::TransferWithReference { recipient, .. }
+            | Action::Issue { recipient, .. } => [self.hashes.sender, recipient],
+            Action::Withdraw { .. } | Action::SetRecords { .. } => [self.hashes.sender; 2],
         }
     }
 }

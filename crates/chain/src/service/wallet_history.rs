@@ -38,12 +38,17 @@ fn read_entry(
         EntryKind::Local | EntryKind::Mint => {
             let signed = epoch.read_operation(index)?;
             let (recipient, token, amount) = match signed.operation.action {
-                Action::Transfer { recipient, token, amount } => (recipient, token, amount),
+                Action::Transfer { recipient, token, amount }
+                | Action::TransferWithReference { recipient, token, amount, .. } => {
+                    (recipient, token, amount)
+                }
                 Action::Issue { recipient, operation } => {
                     let (index, amount) = operation.get_issuance();
                     (recipient, TokenId { issuer: chain, index }, amount)
                 }
-                Action::Withdraw { .. } => unreachable!("a withdrawal is indexed by its exits"),
+                Action::Withdraw { .. } | Action::SetRecords { .. } => {
+                    unreachable!("only a local payment is indexed by its operation")
+                }
             };
             return Ok(HistoryEntry {
                 id,

@@ -58,6 +58,7 @@ async fn build_withdrawal(network: &Network, id: u8, amount: u128) -> Value {
         transfer_id: TransferId([id; 16]),
         valid_until_ms: network.client.compute_valid_until_ms(10 * TIMEOUT).await.unwrap(),
         action: Action::Withdraw { outputs: vec![output] },
+        guard: None,
     };
     let signed = network.alice.sign_operation(network.client.get_network_id(), operation);
     json!({

@@ -94,7 +94,7 @@ pub async fn withdraw_unchecked(
     outputs: Vec<Output>,
 ) -> OperationReceipt {
     let (transfer_id, action) = (generate_transfer_id(), Action::Withdraw { outputs });
-    let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, action };
+    let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, action, guard: None };
     client.submit(wallet.sign_operation(client.get_network_id(), operation)).await.unwrap()
 }
 
@@ -168,6 +168,7 @@ impl Network {
             token: TOKEN,
             amount: Amount(amount),
             claim_mode,
+            reference: None,
         }
     }
 

@@ -189,6 +189,7 @@ impl Load {
                         token: TOKEN,
                         amount: Amount(1),
                         claim_mode: ClaimMode::Automatic,
+                        reference: None,
                     };
                     let receipt = client
                         .withdraw(

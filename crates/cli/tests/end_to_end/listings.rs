@@ -276,7 +276,7 @@ async fn searches_find_unclaimed_transfers_and_shared_ids_and_name_a_stalled_cha
     for (chain, wallet) in [(ChainId(0), alice), (ChainId(0), bob), (ChainId(2), alice)] {
         let action =
             Action::Transfer { recipient: Address([9; 20]), token: TOKEN, amount: Amount(1) };
-        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
         client.submit(wallet.sign_operation(client.get_network_id(), operation)).await.unwrap();
         expected.push((chain, wallet.get_address()));
     }

@@ -18,7 +18,7 @@ async fn withdrawal_that_expired_during_an_outage_never_executes() {
     let outputs = vec![network.build_output(5, ClaimMode::Manual)];
     let valid_until_ms = client.compute_valid_until_ms(OUTAGE_DURATION / 2).await.unwrap();
     let action = Action::Withdraw { outputs: outputs.clone() };
-    let operation = Operation { chain, transfer_id, valid_until_ms, action };
+    let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
 
     let nodes = cluster.get_deployment().list_nodes();
     cluster.kill_nodes(&nodes).unwrap();

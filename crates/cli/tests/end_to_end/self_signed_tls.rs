@@ -79,6 +79,7 @@ async fn exposed_ports_serve_tls_that_clients_verify_from_the_network_id() {
             token: TOKEN,
             amount: Amount(1),
             claim_mode: ClaimMode::Manual,
+            reference: None,
         };
         let client = connect(url, network).await.unwrap();
         client.withdraw(&alice, ChainId(0), generate_transfer_id(), vec![output]).await.unwrap();

@@ -127,7 +127,8 @@ async fn closed_chain_takes_no_new_exit_and_fails_no_call_about_other_chains() {
 
     let (transfer_id, action) =
         (generate_transfer_id(), Action::Withdraw { outputs: outputs.clone() });
-    let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action };
+    let operation =
+        Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action, guard: None };
     let refused = alice.sign_operation(client.get_network_id(), operation);
     let error = client.submit(refused.clone()).await.unwrap_err();
     assert!(

@@ -136,7 +136,7 @@ async fn an_id_that_was_refused_with_a_longer_lifetime_is_paid_once_the_wallet_i
         let valid_until_ms =
             client.compute_valid_until_ms(Duration::from_secs(1800)).await.unwrap();
         let action = Action::Transfer { recipient, token: TOKEN, amount };
-        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
         let other_client = Client::connect(&[network.get_url()], ClientSettings::default()).await;
         let signed = bob.sign_operation(client.get_network_id(), operation);
         let error = other_client.unwrap().submit(signed).await.unwrap_err();

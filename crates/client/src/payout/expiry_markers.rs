@@ -77,7 +77,7 @@ impl Payout {
         let max_row_count = result.get_or_init(execute_markers).await.clone()?;
         part.range.end = part.range.end.min(part.range.start + max_row_count);
         let (chain, action) = (plan.source, plan.build_action(part));
-        let operation = Operation { chain, transfer_id, valid_until_ms, action };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
         Ok(self.wallet.sign_operation(client.get_network_id(), operation))
     }
 

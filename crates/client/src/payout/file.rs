@@ -38,6 +38,7 @@ fn build_payment(entry: Entry, source: ChainId, registry: &Registry) -> Result<O
             token,
             amount,
             claim_mode: ClaimMode::Automatic,
+            reference: None,
         });
     };
     Err(refuse_argument(cause))

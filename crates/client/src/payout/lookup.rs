@@ -37,6 +37,7 @@ impl Payout {
                 transfer_id,
                 valid_until_ms: 0,
                 action,
+                guard: None,
             },
             signature: Signature([0; _]),
         }

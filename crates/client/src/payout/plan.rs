@@ -270,6 +270,7 @@ mod tests {
             token: TokenId { issuer: ChainId(0), index },
             amount: Amount(amount),
             claim_mode: ClaimMode::Automatic,
+            reference: None,
         }));
         let totals = sum_payments(&rows).unwrap();
         let rows = Vec::from_iter(rows.into_iter().map(PayoutRow::from));

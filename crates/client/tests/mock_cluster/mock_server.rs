@@ -221,6 +221,7 @@ pub fn build_output(destination: u32, amount: u128) -> Output {
         token: TOKEN,
         amount: Amount(amount),
         claim_mode: ClaimMode::Manual,
+        reference: None,
     }
 }
 

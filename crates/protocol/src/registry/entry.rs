@@ -59,6 +59,11 @@ pub enum RegistryChange {
         key: PublicKey,
         key_version: RegistryVersion,
     },
+    /// Irreversibly raises `chains`, which are strictly ascending, to protocol version 2. A program
+    /// that knows only version 1 cannot read the registry from then on.
+    UpgradeChains {
+        chains: Vec<ChainId>,
+    },
 }
 
 /// A change, signed by the operator for exactly one version.

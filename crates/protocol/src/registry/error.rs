@@ -13,6 +13,10 @@ pub enum RegistryError {
     InvalidKey(PublicKey),
     #[error("chain {0} is not in the registry")]
     UnknownChain(ChainId),
+    #[error("an upgrade needs at least one chain, and its chains in strictly ascending order")]
+    InvalidUpgrade,
+    #[error("chain {0} already has protocol version 2")]
+    AlreadyUpgraded(ChainId),
     #[error("checker {0} is not an active checker")]
     UnknownChecker(CheckerId),
     #[error("checker key {0} is already in the registry")]

@@ -15,7 +15,7 @@ pub use self::error::RegistryError;
 use crate::token_listing::TokenList;
 use crate::{
     ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, NodeId, Operation, OperationError,
-    PublicKey, RegistryVersion, TokenId, TokenListing,
+    ProtocolVersion, PublicKey, RegistryVersion, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -45,6 +45,8 @@ pub struct ChainRecord {
     /// Paused, and not expected back: honest chains send it no new exit.
     pub is_closed: bool,
     pub admitted_version: RegistryVersion,
+    /// The version from which on it has protocol version 2.
+    pub upgraded_version: Option<RegistryVersion>,
     /// False for a chain that runs other software and takes part only through the public API.
     pub has_replicas: bool,
 }
@@ -74,6 +76,9 @@ pub struct Registry {
     operator_key: PublicKey,
     key_periods: Vec<KeyPeriod>,
     revert_version: RegistryVersion,
+    genesis_protocol_version: ProtocolVersion,
+    /// The highest of any chain.
+    protocol_version: ProtocolVersion,
     attestation_threshold: u8,
     checkers: Vec<CheckerRecord>,
     chains: Vec<ChainRecord>,
@@ -225,6 +230,37 @@ impl Registry {
         let closed =
             operation.get_outputs().iter().find(|output| self.is_chain_closed(output.destination));
         closed.map_or(Ok(()), |output| Err(OperationError::ClosedDestination(output.destination)))
+    }
+
+    /// Returns the protocol version that a program needs to read this registry.
+    pub fn get_protocol_version(&self) -> ProtocolVersion {
+        self.protocol_version
+    }
+
+    pub fn is_chain_upgraded(&self, chain: ChainId) -> bool {
+        self.is_chain_upgraded_at(chain, self.get_version())
+    }
+
+    pub fn is_chain_upgraded_at(&self, chain: ChainId, version: RegistryVersion) -> bool {
+        self.get_chain(chain)
+            .and_then(|record| record.upgraded_version)
+            .is_some_and(|it| it <= version)
+    }
+
+    /// Checks that `version` upgrades the chain of an `operation` that uses references or records, and
+    /// the destination of each output with a reference.
+    pub fn check_upgrades(
+        &self,
+        operation: &Operation,
+        version: RegistryVersion,
+    ) -> Result<(), OperationError> {
+        if operation.measure_references() + operation.measure_records() == 0 {
+            return Ok(());
+        }
+        let referenced = operation.get_outputs().iter().filter(|it| it.reference.is_some());
+        let mut chains = [operation.chain].into_iter().chain(referenced.map(|it| it.destination));
+        let chain = chains.find(|chain| !self.is_chain_upgraded_at(*chain, version));
+        chain.map_or(Ok(()), |chain| Err(OperationError::NotUpgraded(chain)))
     }
 
     pub fn get_chain_count(&self) -> u32 {

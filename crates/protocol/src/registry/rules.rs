@@ -6,9 +6,9 @@ use super::KeyPeriod;
 use crate::limits::{MAX_CHAINS, MAX_CHECKERS};
 use crate::token_listing::TokenList;
 use crate::{
-    ChainId, ChainRecord, CheckerRecord, EpochHeader, Genesis, KeyRetirement, PublicKey, Quota,
-    Registry, RegistryChange, RegistryEntry, RegistryError, RegistryUpdate, RegistryVersion,
-    TokenListing,
+    ChainId, ChainRecord, CheckerRecord, EpochHeader, Genesis, KeyRetirement, ProtocolVersion,
+    PublicKey, Quota, Registry, RegistryChange, RegistryEntry, RegistryError, RegistryUpdate,
+    RegistryVersion, TokenListing,
 };
 
 fn check_key(key: PublicKey) -> Result<PublicKey, RegistryError> {
@@ -55,6 +55,8 @@ impl Registry {
             operator_key: check_key(genesis.operator_key)?,
             key_periods: vec![period],
             revert_version: RegistryVersion(0),
+            genesis_protocol_version: genesis.protocol_version,
+            protocol_version: genesis.protocol_version,
             attestation_threshold: threshold,
             checkers: Vec::new(),
             chains: Vec::with_capacity(genesis.chains.len()),
@@ -127,7 +129,10 @@ impl Registry {
                 let header = EpochHeader::new_empty(ChainId(self.get_chain_count()), ledger_hash);
                 let chain = header.chain;
                 self.add_chain(key, quota, header, version)?;
-                self.get_chain_mut(chain)?.has_replicas = has_replicas;
+                let record = self.get_chain_mut(chain)?;
+                record.has_replicas = has_replicas;
+                // Other software may not know the version.
+                record.upgraded_version.take_if(|_| !has_replicas);
             }
             RegistryChange::SetChainActive { chain, is_active } => {
                 let record = self.get_chain_mut(chain)?;
@@ -159,7 +164,28 @@ impl Registry {
                 self.get_checker_key(checker).ok_or(RegistryError::UnknownChecker(checker))?;
                 self.checkers[usize::from(checker.0)].key = self.check_new_checker_key(key)?;
             }
+            RegistryChange::UpgradeChains { ref chains } => self.upgrade_chains(chains, version)?,
         }
+        Ok(())
+    }
+
+    fn upgrade_chains(
+        &mut self,
+        chains: &[ChainId],
+        version: RegistryVersion,
+    ) -> Result<(), RegistryError> {
+        if chains.is_empty() || !chains.is_sorted_by(|left, right| left < right) {
+            return Err(RegistryError::InvalidUpgrade);
+        }
+        for &chain in chains {
+            if self.get_chain_mut(chain)?.upgraded_version.is_some() {
+                return Err(RegistryError::AlreadyUpgraded(chain));
+            }
+        }
+        for &chain in chains {
+            self.get_chain_mut(chain)?.upgraded_version = Some(version);
+        }
+        self.protocol_version = ProtocolVersion::V2;
         Ok(())
     }
 
@@ -197,6 +223,8 @@ impl Registry {
             is_active: true,
             is_closed: false,
             admitted_version,
+            upgraded_version: (self.genesis_protocol_version >= ProtocolVersion::V2)
+                .then_some(admitted_version),
         });
         Ok(())
     }

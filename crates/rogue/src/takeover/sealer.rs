@@ -8,8 +8,8 @@ use buttonwood_messages::ApiError;
 use buttonwood_protocol::limits::{MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_TOKEN_OPERATIONS};
 use buttonwood_protocol::{
     Address, Amount, ChainGenesis, EpochHeader, EpochInput, EpochRecord, Ledger, LedgerBatch,
-    LedgerState, SignedOperation, TokenId, TokenSupply, VerifiedClaims, Witness, measure_encoding,
-    merge_claims,
+    LedgerState, RecordKey, SignedOperation, TokenId, TokenSupply, VerifiedClaims, WalletRecord,
+    Witness, measure_encoding, merge_claims,
 };
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -45,6 +45,7 @@ pub(super) enum Job {
 struct Wallets {
     balances: HashMap<(Address, TokenId), Amount>,
     supplies: HashMap<u32, TokenSupply>,
+    records: HashMap<(Address, RecordKey), WalletRecord>,
 }
 
 impl LedgerState for Wallets {
@@ -62,6 +63,14 @@ impl LedgerState for Wallets {
 
     fn set_supply(&mut self, index: u32, supply: TokenSupply) {
         self.supplies.insert(index, supply);
+    }
+
+    fn get_record(&mut self, wallet: Address, key: RecordKey) -> Option<WalletRecord> {
+        self.records.get(&(wallet, key)).cloned()
+    }
+
+    fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
+        self.records.insert((wallet, key), record);
     }
 }
 

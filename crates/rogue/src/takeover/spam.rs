@@ -27,7 +27,15 @@ impl SpamPlan {
         // The high bits keep the id apart from those of a trace's rows.
         let transfer_id = TransferId((u128::MAX << 64 | u128::from(position.0)).to_be_bytes());
         let (sender, token, claim_mode) = (self.sender, self.token, ClaimMode::Automatic);
-        Payment { sender, recipient, token, amount: Amount(1), transfer_id, claim_mode }
+        Payment {
+            sender,
+            recipient,
+            token,
+            amount: Amount(1),
+            transfer_id,
+            claim_mode,
+            reference: None,
+        }
     }
 
     /// Builds the plan's exits with the given `indexes`, from `first_position` on. Index `i` counts

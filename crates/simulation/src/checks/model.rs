@@ -152,8 +152,11 @@ impl<'a> Model<'a> {
                 self.change_balance((chain, signed.compute_sender(), token), height, -amount);
             }
             let (recipient, token, amount) = match signed.operation.action {
-                Action::Withdraw { .. } => continue,
-                Action::Transfer { recipient, token, amount } => (recipient, token, amount),
+                Action::Withdraw { .. } | Action::SetRecords { .. } => continue,
+                Action::Transfer { recipient, token, amount }
+                | Action::TransferWithReference { recipient, token, amount, .. } => {
+                    (recipient, token, amount)
+                }
                 Action::Issue { recipient, operation } => {
                     let (index, amount) = operation.get_issuance();
                     (recipient, TokenId { issuer: chain, index }, amount)
@@ -215,7 +218,9 @@ impl<'a> Model<'a> {
 /// Returns what `signed` takes from its sender, by token.
 pub(super) fn list_debits(signed: &SignedOperation) -> BTreeMap<TokenId, i128> {
     let mut debits = BTreeMap::<_, i128>::new();
-    if let Action::Transfer { token, amount, .. } = signed.operation.action {
+    if let Action::Transfer { token, amount, .. }
+    | Action::TransferWithReference { token, amount, .. } = signed.operation.action
+    {
         debits.insert(token, amount.0 as i128);
     }
     for output in signed.operation.get_outputs() {

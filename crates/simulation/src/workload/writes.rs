@@ -165,6 +165,7 @@ impl Generator {
             token: get_token(self.draw_chain()),
             amount: self.draw_amount(),
             claim_mode: if self.draw_one_in(3) { ClaimMode::Manual } else { ClaimMode::Automatic },
+            reference: None,
         }
     }
 

@@ -71,6 +71,7 @@ fn commit_withdrawal(cluster: &mut Cluster, wallet_index: usize, amount: u128) -
             token: get_token(SOURCE),
             amount: Amount(amount),
             claim_mode: ClaimMode::Automatic,
+            reference: None,
         };
         let action = Action::Withdraw { outputs: vec![output] };
         client.sign_action(DESTINATION, wallet_index, u64::MAX, action)

@@ -109,6 +109,7 @@ fn sign_overdraft(client: &Client) -> SignedOperation {
         token: get_token(SOURCE),
         amount: Amount(1 << 100),
         claim_mode: ClaimMode::Manual,
+        reference: None,
     };
     client.sign_action(SOURCE, 1, u64::MAX, Action::Withdraw { outputs: vec![output] })
 }

@@ -146,7 +146,7 @@ fn an_operation_is_not_refused_because_the_one_that_funds_it_has_a_false_candida
             let action =
                 Action::Transfer { recipient, token: get_token(SOURCE), amount: Amount(1) };
             let transfer_id = TransferId([id; _]);
-            Operation { chain: SOURCE, transfer_id, valid_until_ms: u64::MAX, action }
+            Operation { chain: SOURCE, transfer_id, valid_until_ms: u64::MAX, action, guard: None }
                 .sign(client.endpoint.get_network_id(), &derive_key("wallet", wallet_index))
         };
         // Wallets 10 and 11 start without a balance, so the last transfer lacks one.
@@ -193,8 +193,14 @@ fn a_page_of_senders_is_complete_among_more_candidates_than_one_read_takes() {
                     if index.is_multiple_of(2) { listed_id + index } else { listed_id - index };
                 let transfer_id = TransferId(u128::to_be_bytes(id));
                 let action = Action::Transfer { recipient, token, amount: Amount(1) };
-                Operation { chain: SOURCE, transfer_id, valid_until_ms: u64::MAX, action }
-                    .sign(client.endpoint.get_network_id(), &key)
+                Operation {
+                    chain: SOURCE,
+                    transfer_id,
+                    valid_until_ms: u64::MAX,
+                    action,
+                    guard: None,
+                }
+                .sign(client.endpoint.get_network_id(), &key)
             };
             client.submit_operations((start + 1..=start + 1_000).map(sign).collect()).await;
         });

@@ -23,6 +23,7 @@ fn a_search_pages_past_a_flood_of_colliding_exits() {
                 token,
                 amount: Amount(1),
                 claim_mode,
+                reference: None,
             };
             let action = Action::Withdraw { outputs: vec![output; count] };
             let signed = client.sign_action(SOURCE, 0, u64::MAX, action);

@@ -104,7 +104,14 @@ fn a_destination_accepts_a_token_as_soon_as_the_registry_lists_it() {
             let (recipient, amount) = (client.get_wallet(0), Amount(5));
             let (token, claim_mode) = (TokenId { issuer: SOURCE, index }, ClaimMode::Manual);
             let operation = TokenOperation::Create { index, amount, cap: amount };
-            let output = Output { destination: DESTINATION, recipient, token, amount, claim_mode };
+            let output = Output {
+                destination: DESTINATION,
+                recipient,
+                token,
+                amount,
+                claim_mode,
+                reference: None,
+            };
             let actions = [
                 Action::Issue { recipient, operation },
                 Action::Withdraw { outputs: vec![output] },

@@ -25,8 +25,14 @@ pub fn sign_withdrawal(
     claim_mode: ClaimMode,
 ) -> SignedOperation {
     let (recipient, token) = (client.get_wallet(1), get_token(SOURCE));
-    let output =
-        Output { destination: DESTINATION, recipient, token, amount: Amount(1), claim_mode };
+    let output = Output {
+        destination: DESTINATION,
+        recipient,
+        token,
+        amount: Amount(1),
+        claim_mode,
+        reference: None,
+    };
     client.sign_action(
         SOURCE,
         0,

@@ -54,6 +54,7 @@ async fn measure_max_latency_ms(client: Client, duration: Duration) -> u128 {
                 token: get_token(source),
                 amount: Amount(1),
                 claim_mode: ClaimMode::Automatic,
+                reference: None,
             }];
             let signed = client.sign_action(source, 0, u64::MAX, Action::Withdraw { outputs });
             send_times.lock().unwrap().insert(signed.operation.transfer_id, Instant::now());

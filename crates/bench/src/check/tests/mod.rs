@@ -48,6 +48,7 @@ fn build_unmatched_exit(amount: u128) -> ObservedExit {
         amount: Amount(amount),
         transfer_id: TransferId([3; 16]),
         claim_mode: ClaimMode::Automatic,
+        reference: None,
     };
     let (position, range_start) = (Position(7), Position(2));
     let exit = Exit { source: SOURCE, position, range_start, destination: DESTINATION, payment };

@@ -328,7 +328,8 @@ impl<'a> Caller<'a> {
         let (position, claim_mode) = require_field("position", entry.exit)?;
         check_match(matches!(entry.kind, EntryKind::Sent | EntryKind::Received))?;
         let transfer_id = entry.transfer_id;
-        let payment = Payment { sender, recipient, token, amount, transfer_id, claim_mode };
+        let payment =
+            Payment { sender, recipient, token, amount, transfer_id, claim_mode, reference: None };
         let exit = Exit { source, position, range_start: Position(0), destination, payment };
         let transfer = match self.recording.get_table().match_exit(&exit) {
             ObservedExit::Matched { transfer, .. } => Some(transfer),

@@ -2,12 +2,14 @@
 
 use std::io::{Read, repeat};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{PrunedMap, PrunedNode};
+use buttonwood_protocol::limits::MAX_REFERENCE_BYTES;
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Checkpoint, ClaimMode, ClaimedExit, EpochHeader, ExitSummary,
-    Hash, Operation, Output, Payment, PrunedState, RegistryVersion, SignedCheckpoint,
-    SignedOperation, SourceClaims, TokenId, TokenOperation, TransferId, WalletKey,
+    Hash, Operation, Output, Payment, PaymentFlags, PrunedState, RecordGuard, Reference,
+    RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, TokenId, TokenOperation,
+    TransferId, WalletKey, decode, encode,
 };
 use foldhash::HashMap;
 
@@ -16,6 +18,10 @@ use super::{CompactClaims, CompactEpoch, CompactInclusion, EpochBlock};
 
 /// A transfer id that starts with a time this close to its epoch's is coded relative to that.
 const MAX_ID_TIME_DISTANCE_MS: u64 = 1 << 28;
+/// Stands for every action that protocol version 1 lacks.
+const VERBATIM_ACTION_TAG: u8 = 3;
+/// The bit that announces a guard.
+const GUARDED_ACTION_TAG: u8 = 4;
 
 impl EpochBlock {
     /// Returns `None` if an index is outside its Merkle log.
@@ -279,11 +285,12 @@ impl<C: BitCoder> BlockCoder<C> {
             coder.bits.code_difference(&mut range_start.0, next_position)?;
             coder.bits.code_difference(&mut position.0, range_start.0.max(first_position.0))?;
             next_position = position.next().0;
-            let Payment { sender, recipient, token, amount, transfer_id, claim_mode } = payment;
+            let Payment { sender, recipient, token, amount, transfer_id, claim_mode, reference } =
+                payment;
             coder.bits.code_symbol(Dictionary::Addresses, &mut sender.0)?;
             coder.code_credit(recipient, token, amount)?;
             coder.code_transfer_id(transfer_id)?;
-            coder.code_claim_mode(claim_mode)
+            coder.code_flagged_fields(claim_mode, reference)
         })?;
         self.last.sources.insert(*chain, (height.0, next_position));
         self.code_hashes(exit_proof)
@@ -291,24 +298,37 @@ impl<C: BitCoder> BlockCoder<C> {
 
     fn code_operation(&mut self, signed: &mut SignedOperation) -> Option<()> {
         let SignedOperation { signer: WalletKey::Ed25519(key), operation, signature } = signed;
-        let Operation { chain, transfer_id, valid_until_ms, action } = operation;
+        let Operation { chain, transfer_id, valid_until_ms, guard, action } = operation;
         self.bits.code_symbol(Dictionary::Keys, &mut key.0)?;
         self.bits.code_literal(&mut signature.0)?;
         self.code_near(&mut chain.0, self.last.chain.0)?;
         self.code_transfer_id(transfer_id)?;
         self.bits.code_next(valid_until_ms, &mut self.last.valid_until_ms)?;
-        let tag = match action {
+        let action_tag = match action {
             Action::Withdraw { .. } => 0,
             Action::Transfer { .. } => 1,
             Action::Issue { .. } => 2,
+            _ => VERBATIM_ACTION_TAG,
         };
-        self.code_variant(action, tag)?;
+        let mut tag = action_tag | if guard.is_some() { GUARDED_ACTION_TAG } else { 0 };
+        self.bits.code_number(&mut tag)?;
+        if tag & GUARDED_ACTION_TAG != 0 {
+            let RecordGuard { key, run_id } = &mut **guard.get_or_insert(build_zeroed(0)?);
+            self.bits.code_literal(&mut key.0)?;
+            self.bits.code_literal(&mut run_id.0)?;
+        }
+        match tag & !GUARDED_ACTION_TAG {
+            VERBATIM_ACTION_TAG => return self.code_verbatim(action),
+            tag if tag != action_tag => *action = build_zeroed(tag)?,
+            _ => {}
+        }
         match action {
             Action::Withdraw { outputs } => self.code_list(outputs, |coder, output| {
-                let Output { destination, recipient, token, amount, claim_mode } = output;
+                let Output { destination, recipient, token, amount, claim_mode, reference } =
+                    output;
                 coder.bits.code_number(&mut destination.0)?;
                 coder.code_credit(recipient, token, amount)?;
-                coder.code_claim_mode(claim_mode)
+                coder.code_flagged_fields(claim_mode, reference)
             }),
             Action::Transfer { recipient, token, amount } => {
                 self.code_credit(recipient, token, amount)
@@ -317,7 +337,19 @@ impl<C: BitCoder> BlockCoder<C> {
                 self.bits.code_symbol(Dictionary::Addresses, &mut recipient.0)?;
                 self.code_token_operation(operation)
             }
+            _ => None,
         }
+    }
+
+    /// Codes the length and the bytes of the encoding of `value`.
+    fn code_verbatim<T: BorshSerialize + BorshDeserialize>(&mut self, value: &mut T) -> Option<()> {
+        let mut bytes = encode(value);
+        let mut length = u16::try_from(bytes.len()).ok()?;
+        self.bits.code_number(&mut length)?;
+        bytes.resize(length.into(), 0);
+        self.bits.code_literal(&mut bytes)?;
+        *value = decode(&bytes).ok()?;
+        Some(())
     }
 
     fn code_token_operation(&mut self, operation: &mut TokenOperation) -> Option<()> {
@@ -344,8 +376,29 @@ impl<C: BitCoder> BlockCoder<C> {
         self.bits.code_number(&mut amount.0)
     }
 
-    fn code_claim_mode(&mut self, mode: &mut ClaimMode) -> Option<()> {
-        self.code_variant(mode, *mode as u8)
+    fn code_flagged_fields(
+        &mut self,
+        claim_mode: &mut ClaimMode,
+        reference: &mut Option<Reference>,
+    ) -> Option<()> {
+        let mut flags = PaymentFlags::new(*claim_mode, reference.is_some());
+        self.bits.code_number(&mut flags.0)?;
+        *claim_mode = flags.get_claim_mode();
+        if flags.has_reference() {
+            *reference = Some(self.code_reference(*reference)?);
+        }
+        flags.is_supported().then_some(())
+    }
+
+    /// Returns the coded reference. A decoder ignores `reference`.
+    fn code_reference(&mut self, reference: Option<Reference>) -> Option<Reference> {
+        let text = reference.as_ref().map_or(&[][..], Reference::as_bytes);
+        let (mut length, mut bytes) = (text.len() as u8, [0; MAX_REFERENCE_BYTES]);
+        bytes[..text.len()].copy_from_slice(text);
+        self.bits.code_number(&mut length)?;
+        let text = bytes.get_mut(..length.into())?;
+        self.bits.code_literal(text)?;
+        Reference::from_bytes(text).ok()
     }
 
     fn code_transfer_id(&mut self, id: &mut TransferId) -> Option<()> {
@@ -363,8 +416,6 @@ impl<C: BitCoder> BlockCoder<C> {
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_protocol::encode;
-
     use super::*;
 
     const TIME_MS: u64 = 1_800_000_000_000;
@@ -378,6 +429,7 @@ mod tests {
             transfer_id: TransferId([u8::MAX; _]).with_time_prefix(id_time_ms),
             valid_until_ms: 1 << 63,
             action: Action::Transfer { recipient, token, amount },
+            guard: None,
         };
         let mut checkpoint: SignedCheckpoint = build_zeroed(0).unwrap();
         (checkpoint.checkpoint.sequence, checkpoint.checkpoint.header_count) = (u64::MAX, u32::MAX);

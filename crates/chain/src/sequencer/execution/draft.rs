@@ -8,8 +8,8 @@ use buttonwood_protocol::limits::{
     MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
-    Action, Amount, ChainId, Checkpoint, Hash, Height, OperationHashes, RegistryVersion,
-    SignedOperation, TokenId, VerifiedClaims, list_claim_runs,
+    Action, Amount, ChainId, Checkpoint, Hash, Height, Operation, OperationHashes, RegistryVersion,
+    SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
 };
 use foldhash::HashSet;
 use tokio::time::Instant;
@@ -30,6 +30,8 @@ const MAX_HELD_BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 10;
 /// The most exits, and the most credits. A subscription never splits an epoch, and these fit the 4 MiB
 /// that a gRPC client accepts by default.
 const MAX_EPOCH_TRANSFERS: usize = 13_000;
+/// A subscription has each reference twice, so this many bytes of them count as one more transfer.
+const REFERENCE_BYTES_PER_TRANSFER: usize = 128;
 
 // Upper bounds on what an item adds to an epoch's record, apart from pruned maps. With its ledger
 // changes, an entry is at most half as large again.
@@ -90,6 +92,9 @@ pub struct Draft {
     destinations: HashSet<ChainId>,
     token_operation_count: usize,
     credit_count: usize,
+    /// Of the operations.
+    sent_reference_bytes: usize,
+    credited_reference_bytes: usize,
     checkpoints: BTreeMap<u64, Checkpoint>,
     /// By source, the credit of the deliveries whose replies wait for this draft.
     held_credits: BTreeMap<ChainId, u64>,
@@ -108,6 +113,8 @@ impl Draft {
             destinations: HashSet::default(),
             token_operation_count: 0,
             credit_count: 0,
+            sent_reference_bytes: 0,
+            credited_reference_bytes: 0,
             checkpoints: BTreeMap::new(),
             held_credits: BTreeMap::new(),
         }
@@ -120,7 +127,7 @@ impl Draft {
         self.content.registry_version = rules.registry.get_version();
     }
 
-    pub fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
+    fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
         let Overlay { claim_runs, inflows, .. } = &self.overlay;
         let map_updates = claim_runs.len() + inflows.len() + self.destinations.len();
         self.content.byte_count + byte_count <= self.max_bytes
@@ -130,11 +137,24 @@ impl Draft {
             && self.token_operation_count < MAX_EPOCH_TOKEN_OPERATIONS
     }
 
+    /// `operation` is `None` for one that is already refused.
+    pub fn has_room_for_operation(&self, operation: Option<&Operation>) -> bool {
+        let output_count = operation.map_or(0, |it| it.get_outputs().len());
+        let reference_bytes =
+            self.sent_reference_bytes + operation.map_or(0, Operation::measure_references);
+        let byte_count = operation.map_or(OPERATION_BYTES, estimate_operation_bytes);
+        fits_subscription(self.content.exit_count as usize + output_count, reference_bytes)
+            && self.has_room(byte_count, (2 * output_count).max(1))
+    }
+
     pub fn has_room_for_bundle(&self, bundle: &VerifiedClaims) -> bool {
         let checkpoint = bundle.inclusion.get_checkpoint();
         // Only a restored aggregator, or a stolen key, signs two checkpoints with one sequence.
         self.checkpoints.get(&checkpoint.sequence).is_none_or(|held| held == checkpoint)
-            && self.credit_count + bundle.exits.len() <= MAX_EPOCH_TRANSFERS
+            && fits_subscription(
+                self.credit_count + bundle.exits.len(),
+                self.credited_reference_bytes + measure_bundle_references(bundle),
+            )
             && self.has_room(estimate_bundle_bytes(bundle), 2 * bundle.exits.len())
     }
 
@@ -152,7 +172,8 @@ impl Draft {
         }
         self.max_timestamp_ms = self.max_timestamp_ms.min(operation.valid_until_ms);
         content.exit_count += operation.get_outputs().len() as u64;
-        content.byte_count += get_operation_bytes(operation.get_outputs().len());
+        content.byte_count += estimate_operation_bytes(operation);
+        self.sent_reference_bytes += operation.measure_references();
         let index = content.operations.len() as u32;
         self.overlay.operation_indexes.insert(verified.get_key(), index);
         content.operation_hashes.push(verified.hashes);
@@ -182,29 +203,45 @@ impl Draft {
         self.checkpoints.insert(checkpoint.sequence, *checkpoint);
         self.content.byte_count += estimate_bundle_bytes(&bundle);
         self.credit_count += bundle.exits.len();
+        self.credited_reference_bytes += measure_bundle_references(&bundle);
         self.content.bundles.push(bundle);
     }
 }
 
-pub fn get_operation_bytes(output_count: usize) -> usize {
-    OPERATION_BYTES + OUTPUT_BYTES * output_count
+fn fits_subscription(transfer_count: usize, reference_bytes: usize) -> bool {
+    transfer_count + reference_bytes / REFERENCE_BYTES_PER_TRANSFER <= MAX_EPOCH_TRANSFERS
+}
+
+/// A record has each output's reference in the operation and in the witness.
+fn estimate_operation_bytes(operation: &Operation) -> usize {
+    OPERATION_BYTES
+        + OUTPUT_BYTES * operation.get_outputs().len()
+        + 2 * operation.measure_references()
+        + operation.measure_records()
+}
+
+fn measure_bundle_references(bundle: &VerifiedClaims) -> usize {
+    bundle.exits.iter().map(|exit| measure_reference(exit.payment.reference.as_ref())).sum()
 }
 
 fn estimate_bundle_bytes(bundle: &VerifiedClaims) -> usize {
     let hash_count = bundle.exit_proof.len() + bundle.inclusion.proof.len();
     // Narrowing the bundle replaces exits by at most one hash each, which is shorter.
-    BUNDLE_BYTES + CLAIM_BYTES * bundle.exits.len() + 32 * hash_count
+    BUNDLE_BYTES
+        + CLAIM_BYTES * bundle.exits.len()
+        + measure_bundle_references(bundle)
+        + 32 * hash_count
 }
 
 /// Returns the most bytes that `job` can add to a draft.
 pub fn estimate_job_bytes(job: &VerifiedJob) -> usize {
     match job {
         Job::Operations(job) => {
-            let operations = job.operations.as_slice().iter().flatten();
-            let output_counts =
-                operations.map(|verified| verified.signed.operation.get_outputs().len());
-            OPERATION_BYTES * job.operations.len().max(1)
-                + OUTPUT_BYTES * output_counts.sum::<usize>()
+            let byte_counts = job.operations.as_slice().iter().map(|checked| match checked {
+                Ok(verified) => estimate_operation_bytes(&verified.signed.operation),
+                Err(_) => OPERATION_BYTES,
+            });
+            byte_counts.sum::<usize>().max(OPERATION_BYTES)
         }
         Job::Claims(job) => estimate_bundle_bytes(&job.bundle),
     }

@@ -6,7 +6,7 @@ use buttonwood_protocol::{Action, Address, Height, LedgerError, LedgerState, Tok
 use buttonwood_storage::IdMatch;
 
 use super::Execution;
-use super::draft::{REFUSAL_BYTES, get_operation_bytes};
+use super::draft::REFUSAL_BYTES;
 use crate::sequencer::job::{
     CheckedOperation, OperationDecisions, OperationJob, PendingReply, VerifiedOperation,
 };
@@ -31,13 +31,8 @@ impl Execution<'_> {
         job.decisions.results.reserve_exact(job.operations.len());
         self.executor.ledger.cache.warm_entries(iterate_debited_keys(job.operations.as_slice()));
         while let Some(next) = job.operations.as_slice().first() {
-            let output_count =
-                next.as_ref().map_or(0, |verified| verified.signed.operation.get_outputs().len());
-            if !self
-                .executor
-                .draft
-                .has_room(get_operation_bytes(output_count), (2 * output_count).max(1))
-            {
+            let operation = next.as_ref().ok().map(|verified| &verified.signed.operation);
+            if !self.executor.draft.has_room_for_operation(operation) {
                 return Some(job);
             }
             let count_before = self.executor.draft.content.operations.len();
@@ -155,7 +150,9 @@ impl Execution<'_> {
         let sender = verified.hashes.sender;
         let token = match &verified.signed.operation.action {
             Action::Withdraw { outputs } => outputs.first().map(|output| output.token),
-            Action::Transfer { token, .. } => Some(*token),
+            Action::Transfer { token, .. }
+            | Action::TransferWithReference { token, .. }
+            | Action::SetRecords { held_token: token, .. } => Some(*token),
             Action::Issue { .. } => return sender == self.executor.token_authority,
         };
         token.is_some_and(|token| self.open_ledger().state.get_balance(sender, token).0 > 0)
@@ -170,6 +167,8 @@ impl Execution<'_> {
         let (sender, operation) = (verified.hashes.sender, &verified.signed.operation);
         operation.validate(operation.chain, self.rules.registry.get_chain_count())?;
         self.rules.registry.check_open_destinations(operation)?;
+        let registry_version = self.executor.draft.content.registry_version;
+        self.rules.registry.check_upgrades(operation, registry_version)?;
         self.check_quota(client, operation.get_outputs().len() as u64)?;
         if let Action::Issue { operation: issue, .. } = operation.action
             && sender == self.executor.token_authority

@@ -115,7 +115,8 @@ async fn run_withdrawals(network: &Network, withdrawal_count: u128, output_count
 async fn record_receipts(network: &Network) -> Value {
     let (client, transfer_id) = (&network.client, generate_transfer_id());
     let action = Action::Withdraw { outputs: vec![network.build_output(5, ClaimMode::Automatic)] };
-    let operation = Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action };
+    let operation =
+        Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action, guard: None };
     let signed = network.alice.sign_operation(client.get_network_id(), operation);
     let receipt = client.submit(signed.clone()).await.unwrap();
     let credits = client.wait_for_settlement(&receipt).await.unwrap();
@@ -127,7 +128,8 @@ async fn record_refusal(network: &Network, balance: u128) -> String {
     let output = network.build_output(balance + 1, ClaimMode::Automatic);
     let action = Action::Withdraw { outputs: vec![Output { destination: ChainId(0), ..output }] };
     let transfer_id = generate_transfer_id();
-    let operation = Operation { chain: ChainId(1), transfer_id, valid_until_ms: u64::MAX, action };
+    let operation =
+        Operation { chain: ChainId(1), transfer_id, valid_until_ms: u64::MAX, action, guard: None };
     let signed = network.bob.sign_operation(network.client.get_network_id(), operation);
     let error = network.client.submit(signed.clone()).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::InsufficientBalance);

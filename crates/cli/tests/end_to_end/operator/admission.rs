@@ -34,7 +34,8 @@ async fn withdraw(
     token: TokenId,
 ) -> OperationReceipt {
     let (recipient, claim_mode) = (get_wallet(3).get_address(), ClaimMode::Automatic);
-    let output = Output { destination, recipient, token, amount: Amount(5), claim_mode };
+    let output =
+        Output { destination, recipient, token, amount: Amount(5), claim_mode, reference: None };
     withdraw_unchecked(client, sender, source, vec![output]).await
 }
 

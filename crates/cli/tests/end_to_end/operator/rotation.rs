@@ -82,8 +82,14 @@ async fn rotations_keep_old_exits_claimable_audits_passing_and_nodes_restartable
     let mut hosts = Hosts::start();
     let client = hosts.connect_client().await;
     let (recipient, claim_mode) = (get_wallet(3).get_address(), ClaimMode::Manual);
-    let output =
-        Output { destination: ChainId(1), recipient, token: TOKEN, amount: Amount(7), claim_mode };
+    let output = Output {
+        destination: ChainId(1),
+        recipient,
+        token: TOKEN,
+        amount: Amount(7),
+        claim_mode,
+        reference: None,
+    };
     let old_exit = client
         .withdraw(&get_wallet(4), ChainId(0), generate_transfer_id(), vec![output])
         .await

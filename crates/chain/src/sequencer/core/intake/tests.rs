@@ -28,6 +28,7 @@ impl TestIntake {
             transfer_id: TransferId([0; 16]),
             valid_until_ms: 0,
             action,
+            guard: None,
         };
         let operations =
             vec![operation.sign(NetworkId([0; 32]), &derive_key("wallet", 0)); operation_count];

@@ -328,14 +328,27 @@ impl Driver {
                 operation: TokenOperation::Mint { index, amount },
             },
             _ => protocol::Action::Withdraw {
-                outputs: vec![Output { destination, recipient, token: TOKEN, amount, claim_mode }],
+                outputs: vec![Output {
+                    destination,
+                    recipient,
+                    token: TOKEN,
+                    amount,
+                    claim_mode,
+                    reference: None,
+                }],
             },
         };
         let (name, key) = (format!("{verb} {}", ids.start), derive_key("wallet", 0));
         let operations = ids.map(|id| {
             let (transfer_id, action) = (TransferId(id.to_be_bytes()), action.clone());
-            Operation { chain: ChainId(0), transfer_id, valid_until_ms: u64::MAX, action }
-                .sign(self.chain.network.registry.get_network(), &key)
+            Operation {
+                chain: ChainId(0),
+                transfer_id,
+                valid_until_ms: u64::MAX,
+                action,
+                guard: None,
+            }
+            .sign(self.chain.network.registry.get_network(), &key)
         });
         let (job, reply) = OperationJob::new(ClientId(1), operations.collect(), self.now);
         let reply = reply.map(|reply| {
