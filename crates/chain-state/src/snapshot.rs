@@ -53,27 +53,28 @@ impl ChainSnapshot {
     }
 
     /// Returns the first certified epoch within quota that has an automatic exit to `destination`
-    /// at `gap.start` or later, unless that epoch starts after `gap`.
-    pub fn find_delivery_height(
+    /// at `gap.start` or later, unless that epoch starts after `gap`. Also returns its last such exit.
+    pub fn find_delivery(
         &self,
         destination: ChainId,
         gap: Gap,
-    ) -> Result<Option<Height>, StorageError> {
+    ) -> Result<Option<(Position, Height)>, StorageError> {
         let stored =
             tables::PACKED_DELIVERY_EPOCHS.find_first(&self.view, destination, gap.start)?;
-        let height = stored.map(|(_, height)| height).or_else(|| {
+        let found = stored.or_else(|| {
             self.unstored_epochs.iter().find_map(|(epoch, certificate)| {
-                let is_delivered = !certificate.as_ref()?.inclusion.is_over_quota
-                    && epoch.find_last_delivery(destination)? >= gap.start;
-                is_delivered.then_some(epoch.get_header().height)
+                let position = epoch.find_last_delivery(destination)?;
+                let is_delivered =
+                    !certificate.as_ref()?.inclusion.is_over_quota && position >= gap.start;
+                is_delivered.then_some((position, epoch.get_header().height))
             })
         });
-        if height.is_none() || gap.end == Gap::OPEN_END {
-            return Ok(height);
+        if found.is_none_or(|(position, _)| position < gap.end) {
+            return Ok(found);
         }
         // Destinations keep asking for the gaps of manual exits, which must not cost a block each.
         let last_height =
             tables::find_exit_height(&self.view, Position(gap.end.0.saturating_sub(1)))?;
-        Ok(height.filter(|height| last_height.is_none_or(|last| *height <= last)))
+        Ok(found.filter(|(_, height)| last_height.is_none_or(|last| *height <= last)))
     }
 }

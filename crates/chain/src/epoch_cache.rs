@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use buttonwood_protocol::Height;
 
 const MAX_CACHED_EPOCHS: usize = 16;
-/// For epochs of which 256 reach the limit of the weight. A busy chain seals 16 in under a second.
+/// A busy chain seals 16 in under a second.
 const MAX_CACHED_HEAVY_EPOCHS: usize = 64;
+/// Epochs are heavy if this many of them exceed the limit of the weight.
+const HEAVY_EPOCH_DIVISOR: usize = 2_048;
 
 pub struct EpochCache<T> {
     /// The most recently used one is last.
@@ -23,7 +25,8 @@ impl<T: Clone> EpochCache<T> {
 
     pub fn insert_epoch(&mut self, height: Height, epoch: T) {
         self.entries.retain(|entry| entry.0 != height);
-        let is_heavy = self.sum_weights() > self.entries.len() * (self.max_weight / 256);
+        let is_heavy =
+            self.sum_weights() > self.entries.len() * (self.max_weight / HEAVY_EPOCH_DIVISOR);
         let max_count = if is_heavy { MAX_CACHED_HEAVY_EPOCHS } else { MAX_CACHED_EPOCHS };
         while self.entries.len() >= max_count || self.sum_weights() > self.max_weight {
             self.entries.pop_front();
@@ -70,7 +73,7 @@ mod tests {
 
     #[test]
     fn full_cache_evicts_the_least_recently_used_epoch() {
-        let mut cache = fill_cache(1_000, &[1; MAX_CACHED_EPOCHS]);
+        let mut cache = fill_cache(HEAVY_EPOCH_DIVISOR, &[1; MAX_CACHED_EPOCHS]);
         assert_eq!(cache.get_epoch(Height(0)), Some(1));
         cache.insert_epoch(Height(99), 2);
         assert_eq!(
@@ -81,7 +84,8 @@ mod tests {
 
     #[test]
     fn cache_holds_more_heavy_epochs_than_light_ones() {
-        let count_entries = |weight| fill_cache(1_024, &[weight; 100]).entries.len();
+        let count_entries =
+            |weight| fill_cache(4 * HEAVY_EPOCH_DIVISOR, &[weight; 100]).entries.len();
         assert_eq!([4, 5].map(count_entries), [MAX_CACHED_EPOCHS, MAX_CACHED_HEAVY_EPOCHS]);
     }
 

@@ -26,6 +26,16 @@ impl ExitLog {
         Self(Contents::Rebuilt(Arc::new((exits, log))))
     }
 
+    /// Returns a clone that keeps at most as many credits in memory as exits.
+    pub fn detach_credits(&self) -> Self {
+        match &self.0 {
+            Contents::Executed(epoch) if epoch.credits.len() > epoch.exits.len() => {
+                Self(Contents::Rebuilt(Arc::new((epoch.exits.clone(), epoch.exit_log.clone()))))
+            }
+            _ => self.clone(),
+        }
+    }
+
     pub fn get_exits(&self) -> &[Exit] {
         self.get_parts().0
     }

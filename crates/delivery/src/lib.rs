@@ -56,6 +56,7 @@ pub async fn run_delivery(
         publisher.publish_epochs(epochs).boxed(),
         publisher.run_timers().boxed(),
         publisher.run_discoveries(&*history).boxed(),
+        publisher.run_trims(&*history).boxed(),
         publisher.run_lookups(&*history).boxed(),
         publisher.save_progress(&*history).boxed(),
         publisher.follow_registry().boxed(),

@@ -220,7 +220,7 @@ impl<'a, S: ClaimSink> Links<'a, S> {
             let relayers =
                 Vec::from_iter(pool.borrow_and_update().iter().copied().filter(is_relayer));
             let (nearby, distant) = self.context.endpoint.partition_by_distance(relayers).await;
-            self.publisher.set_ranking(&[rotate(nearby), rotate(distant)].concat());
+            self.publisher.set_ranking(&rotate(nearby), &rotate(distant));
             _ = timeout(RANKING_INTERVAL, pool.changed()).await;
         }
     }
@@ -359,12 +359,12 @@ impl<'a, S: ClaimSink> Links<'a, S> {
         throttle: &mut Throttle,
     ) -> Result<Infallible, LinkError> {
         loop {
-            let RouterMessage { receipt_count, mut items } = receiver.receive().await?;
+            let mut message = receiver.receive().await?;
             if is_relayer(&router) {
                 self.monitor.relayer_silence.lock().record_message();
             }
-            let cost = self.subscriber.take_items(router, &mut items, notices);
-            self.publisher.handle_items(router, receipt_count, items);
+            let cost = self.subscriber.take_items(router, &mut message.items, notices);
+            self.publisher.handle_message(router, message);
             throttle.charge_cost(MESSAGE_OVERHEAD_CREDIT + cost).await;
         }
     }

@@ -9,12 +9,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use buttonwood_messages::health::LatePair;
-use buttonwood_metrics::{DurationHistogram, Scrape, build_label};
+use buttonwood_metrics::{Counter, DurationHistogram, Scrape, build_label};
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{Certificate, ClaimBundle, Height};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::publisher::PublisherCounts;
 use crate::relayer_silence::RelayerSilence;
 use crate::wire::SourceDurations;
 use crate::{CertifiedExits, MAX_RELAYER_OUTAGE};
@@ -40,6 +41,8 @@ pub struct DeliveryMonitor {
     relayer_outage: Mutex<Option<(Instant, bool)>>,
     pub(crate) relayer_silence: Mutex<RelayerSilence>,
     publisher: Mutex<Option<Weak<dyn PublisherStatus>>>,
+    pub(crate) ignored_bundle_count: Counter,
+    useless_bundle_count: Counter,
     total_time: DurationHistogram,
     stage_times: [DurationHistogram; STAGES.len()],
 }
@@ -47,6 +50,7 @@ pub struct DeliveryMonitor {
 pub(crate) trait PublisherStatus: Send + Sync {
     fn list_late_pairs(&self) -> Vec<LatePair>;
     fn count_pairs(&self) -> usize;
+    fn get_counts(&self) -> PublisherCounts;
     fn count_connected_relayers(&self) -> usize;
 }
 
@@ -68,9 +72,13 @@ pub(crate) struct BundleTimes {
 }
 
 impl BundleTimes {
-    pub fn new(bundle: &ClaimBundle, source_durations: SourceDurations) -> Self {
+    pub fn new(
+        bundle: &ClaimBundle,
+        source_durations: SourceDurations,
+        received_at: Instant,
+    ) -> Self {
         let checkpoint_time_ms = bundle.inclusion.get_checkpoint().time_ms;
-        Self { source_durations, checkpoint_time_ms, received_at: Instant::now() }
+        Self { source_durations, checkpoint_time_ms, received_at }
     }
 }
 
@@ -81,6 +89,8 @@ impl Default for DeliveryMonitor {
             relayer_outage: Mutex::default(),
             relayer_silence: Mutex::default(),
             publisher: Mutex::default(),
+            ignored_bundle_count: Counter::default(),
+            useless_bundle_count: Counter::default(),
             total_time: DurationHistogram::new(&TOTAL_BOUNDS_MS),
             stage_times: STAGES.map(|_| DurationHistogram::new(&STAGE_BOUNDS_MS)),
         }
@@ -168,6 +178,16 @@ impl DeliveryMonitor {
         self.get_publisher().map_or(0, |publisher| publisher.count_pairs())
     }
 
+    /// Counts the exits that the running sequencer has sent to a relayer, repeats included.
+    pub fn count_pushed_exits(&self) -> u64 {
+        self.get_publisher().map_or(0, |publisher| publisher.get_counts().pushed_exit_count)
+    }
+
+    /// Counts the bundles that were repeats, malformed, beyond their window, or of a suspended source.
+    pub fn count_ignored_bundles(&self) -> u64 {
+        self.ignored_bundle_count.get()
+    }
+
     /// Returns 0 unless this replica is the sequencer.
     pub fn count_connected_relayers(&self) -> usize {
         self.get_publisher().map_or(0, |publisher| publisher.count_connected_relayers())
@@ -188,6 +208,16 @@ impl DeliveryMonitor {
         }
         let help = "Destinations with unacknowledged or held exits of this chain";
         scrape.add_gauge("buttonwood_delivery_open_pairs", help, self.count_open_pairs() as f64);
+        let counts = self.get_publisher().map(|it| it.get_counts()).unwrap_or_default();
+        for (name, help, total) in [
+            ("pushed_exits", "Exits that this sequencer has pushed", counts.pushed_exit_count),
+            ("delayed_exits", "Those that waited or were repeated", counts.delayed_exit_count),
+            ("history_lookups", "Epochs that it has read for those", counts.history_lookup_count),
+            ("ignored_bundles", "Bundles not verified", self.count_ignored_bundles()),
+            ("useless_bundles", "Verified bundles with no credit", self.useless_bundle_count.get()),
+        ] {
+            scrape.add_total(&format!("buttonwood_delivery_{name}"), help, total as f64);
+        }
         let help =
             "Time from a withdrawal's arrival at its source to the certificate of its credit";
         scrape.add_histogram("buttonwood_transfer_settlement_seconds", help, &self.total_time);
@@ -202,7 +232,9 @@ impl DeliveryMonitor {
     }
 
     pub(crate) fn record_credits(&self, bundle: BundleTimes, credit_count: usize) {
-        if let Some(epoch) = self.epochs.lock().back_mut() {
+        if credit_count == 0 {
+            self.useless_bundle_count.inc();
+        } else if let Some(epoch) = self.epochs.lock().back_mut() {
             epoch.bundles.push((bundle, credit_count));
         }
     }

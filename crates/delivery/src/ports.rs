@@ -48,6 +48,13 @@ pub trait ExitHistory: Send + Sync + 'static {
         gap: Gap,
     ) -> impl Future<Output = Option<CertifiedExits>> + Send;
 
+    /// Returns for each destination and gap a position from which the gap has no deliverable exit to that
+    /// destination. It is the gap's start if the gap has none. It reads only indexes.
+    fn find_delivery_ends(
+        &self,
+        gaps: &[(ChainId, Gap)],
+    ) -> impl Future<Output = Vec<Position>> + Send;
+
     /// Returns the position after the last certified exit, and at least each destination of a deliverable
     /// exit from `start` up to that position.
     fn list_destinations(

@@ -27,7 +27,9 @@ pub const MAX_CONTEXT_BYTES: usize = 1024 + (32 + 64) * size_of::<Hash>();
 pub const MAX_BODY_BYTES: usize =
     MAX_BUNDLE_EXITS * (192 + MAX_EPOCH_EXITS.ilog2() as usize * size_of::<Hash>());
 /// Bounds each list of a [`PeerMessage`].
-pub const MAX_MESSAGE_RANGES: usize = 4_096;
+pub const MAX_MESSAGE_RANGES: usize = 16_384;
+/// A chain may have joined in a registry version that this node has not fetched yet.
+pub const MAX_UNKNOWN_CHAINS: u32 = 256;
 
 /// A sequencer's one connection to a router, for both of its roles.
 pub struct DeliveryService;
@@ -105,6 +107,10 @@ impl SourceFilters {
         &self.filters[usize::from(self.is_blocked(source))]
     }
 
+    pub fn is_default(&self) -> bool {
+        self.filters[0].0 == FilterId::default() && self.blocked_sources.is_empty()
+    }
+
     pub fn is_blocked(&self, source: ChainId) -> bool {
         self.blocked_sources.contains(&source)
     }
@@ -155,6 +161,8 @@ pub enum RouterItem {
     /// That chain has a new sequencer or policy, or a bundle had another filter than this.
     Subscribed(FilterId),
     Filter(Arc<ExitFilter>),
+    /// Further chains that have had another subscription than the default. A relayer's first message lists all.
+    FilteringChains(Vec<ChainId>),
 }
 
 /// Between a source and a destination. All ranges are of the source's positions.
@@ -193,7 +201,10 @@ impl PeerMessage {
 
     /// The ranges have to be disjoint, so that a message's cost follows its size.
     pub fn is_well_formed(&self) -> bool {
-        let mut ranges = self.get_ranges().to_vec();
+        let mut ranges = match self.get_ranges() {
+            [range] => return range.start < range.end,
+            ranges => ranges.to_vec(),
+        };
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.len() <= MAX_MESSAGE_RANGES
             && ranges.iter().all(|range| range.start < range.end)

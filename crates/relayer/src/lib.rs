@@ -4,6 +4,7 @@
 //! bounded share of each destination's queue, so a faulty chain affects only its own pairs. A gateway runs
 //! the same router for notices and their answers. `buttonwood_delivery::wire` defines the messages.
 
+mod linger;
 mod router;
 mod server;
 mod settings;

@@ -7,17 +7,20 @@ use std::time::Duration;
 
 use buttonwood_delivery::compute_credit_window;
 use buttonwood_delivery::wire::{
-    DeliveryService, MAX_BODY_BYTES, MAX_CONTEXT_BYTES, RouterMessage, RouterRequest, SourceFilters,
+    DeliveryService, MAX_BODY_BYTES, MAX_CONTEXT_BYTES, MAX_UNKNOWN_CHAINS, RouterMessage,
+    RouterRequest, SourceFilters,
 };
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, NodeId, measure_encoding};
 use buttonwood_runtime::{BoxFuture, Throttle};
 use buttonwood_transport::{Incoming, Receiver, Sender, TransportError};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::linger::Linger;
 use crate::router::{Router, SessionId};
 
 /// A request is charged at least this, which bounds a chain's message rate too.
@@ -29,8 +32,8 @@ const PARSED_BYTE_COST: usize = 16;
 /// A subscription wakes every watching source. It is charged this fraction of a second, and the bytes of the
 /// largest filter count as much again.
 const SUBSCRIPTIONS_PER_SECOND: u64 = 16;
-/// A destination may have joined in a registry version that this node has not fetched yet.
-const MAX_UNKNOWN_CHAINS: u32 = 256;
+/// After telling every session of new filtering chains, it waits this long for each before it does so again.
+const LISTING_INTERVAL_PER_SESSION: Duration = Duration::from_micros(250);
 
 #[derive(Debug, thiserror::Error)]
 enum SessionError {
@@ -45,7 +48,8 @@ enum SessionError {
 pub struct RouterServer {
     context: NodeContext,
     bytes_per_second: u64,
-    linger: Duration,
+    linger: Mutex<Linger>,
+    has_new_filtering_chain: Notify,
     /// Held only for table and queue operations. Decoding, encoding and TLS run outside it.
     state: Mutex<(Router, BTreeMap<ChainId, Arc<Wakeups>>)>,
 }
@@ -58,10 +62,10 @@ struct Wakeups {
 
 impl Wakeups {
     fn notify_session(&self, is_urgent: bool) {
-        self.has_item.notify_one();
         if is_urgent {
             self.has_urgent_item.notify_one();
         }
+        self.has_item.notify_one();
     }
 }
 
@@ -79,11 +83,19 @@ impl RouterServer {
     pub(crate) fn start(
         context: NodeContext,
         bytes_per_second: u64,
-        linger: Duration,
+        min_linger: Duration,
         watch_period: Duration,
     ) -> Arc<Self> {
         let incoming = context.endpoint.accept::<DeliveryService>();
-        let server = Arc::new(Self { context, bytes_per_second, linger, state: Mutex::default() });
+        let router = Router::new(matches!(context.endpoint.get_node_id(), NodeId::Relayer(_)));
+        let server = Arc::new(Self {
+            context,
+            bytes_per_second,
+            linger: Mutex::new(Linger::new(min_linger, Instant::now())),
+            has_new_filtering_chain: Notify::new(),
+            state: Mutex::new((router, BTreeMap::new())),
+        });
+        tokio::spawn(server.clone().list_filtering_chains());
         tokio::spawn(server.clone().accept_sessions(incoming));
         tokio::spawn(server.clone().expire_entries(watch_period));
         server
@@ -99,6 +111,15 @@ impl RouterServer {
             sleep(period).await;
             let expired = self.state.lock().0.expire_entries(Instant::now());
             drop(expired);
+        }
+    }
+
+    async fn list_filtering_chains(self: Arc<Self>) {
+        loop {
+            self.has_new_filtering_chain.notified().await;
+            let sessions = Vec::from_iter(self.state.lock().1.values().cloned());
+            sessions.iter().for_each(|wakeups| wakeups.notify_session(false));
+            sleep(LISTING_INTERVAL_PER_SESSION * sessions.len() as u32).await;
         }
     }
 
@@ -133,8 +154,15 @@ impl RouterServer {
         wakeups: &Wakeups,
         sender: &Sender<RouterMessage>,
     ) -> Result<Infallible, SessionError> {
+        let mut linger_end = Instant::now();
         loop {
             wakeups.has_item.notified().await;
+            if Instant::now() < linger_end {
+                _ = timeout_at(linger_end, wakeups.has_urgent_item.notified()).await;
+            } else {
+                // Otherwise an urgent item of this message would end the next linger.
+                _ = wakeups.has_urgent_item.notified().now_or_never();
+            }
             let taken = self.state.lock().0.take_message(id);
             let (message, has_more) = taken.ok_or(SessionError::NotCurrent)?;
             if message == RouterMessage::default() {
@@ -143,9 +171,10 @@ impl RouterServer {
             sender.send(&message).await?;
             if has_more {
                 wakeups.has_item.notify_one();
-            } else if !self.linger.is_zero() {
-                _ = timeout(self.linger, wakeups.has_urgent_item.notified()).await;
             }
+            let now = Instant::now();
+            let linger = self.linger.lock().record_message(now);
+            linger_end = if has_more { now } else { now + linger };
         }
     }
 
@@ -207,7 +236,9 @@ impl RouterServer {
         };
         let (router, wakeups) = &mut *self.state.lock();
         if let Some(filters) = filters {
-            router.subscribe(id, filters);
+            if router.subscribe(id, filters) {
+                self.has_new_filtering_chain.notify_one();
+            }
             if router.is_current(id)
                 && let Some(replaced) = wakeups.insert(chain, own_wakeups.clone())
             {

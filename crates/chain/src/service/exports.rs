@@ -30,6 +30,14 @@ const MAX_FIRST_PAGE_BYTES: usize = 512 << 10;
 /// has fallen behind a busy chain would never catch up.
 const LARGE_PAGE_EPOCHS: usize = 8;
 const MAX_LARGE_PAGE_BYTES: usize = 8 << 20;
+/// What a transfer and an epoch add to a page, at most.
+const TRANSFER_BYTES: usize = 128;
+const EPOCH_BYTES: usize = 1 << 10;
+/// Reading an epoch's transfers may take its whole witness, so they count as at least this fraction of it.
+const WITNESS_BYTES_DIVISOR: usize = 8;
+/// A busy chain seals an epoch in the time that one read waits for its state and for a thread. So a subscriber
+/// catches up only if this many reads share those waits.
+const MAX_CONCURRENT_EPOCH_READS: usize = 16;
 /// A page also ends at this many retirement proofs, because each may take a call to the aggregator.
 pub(super) const MAX_PAGE_RETIREMENT_PROOFS: usize = 32;
 /// Longer than a slot of the fixed cadence, and shorter than the call's timeout.
@@ -165,7 +173,10 @@ impl Call<'_> {
         let (mut epochs, mut byte_count, mut proof_count) = (Vec::new(), 0, 0);
         let mut reads = FuturesOrdered::from_iter(heights.next().map(read_epoch));
         while let Some(epoch) = reads.try_next().await? {
-            let epoch_bytes = epoch.witness_bytes as usize;
+            let witness_bytes = epoch.witness_bytes as usize;
+            let epoch_bytes = (EPOCH_BYTES + TRANSFER_BYTES * epoch.transfers.len())
+                .clamp(witness_bytes / WITNESS_BYTES_DIVISOR, witness_bytes)
+                .max(1);
             proof_count += usize::from(!epoch.certificate.inclusion.retirement_proof.is_empty());
             byte_count += epoch_bytes;
             epochs.push(epoch);
@@ -178,11 +189,8 @@ impl Call<'_> {
             if byte_count >= max_bytes || proof_count >= MAX_PAGE_RETIREMENT_PROOFS {
                 break;
             }
-            // Large epochs are archived singly, and concurrent reads share their wait for the applier.
-            let read_count = match is_large {
-                true => (max_bytes - byte_count).div_ceil(epoch_bytes).min(LARGE_PAGE_EPOCHS),
-                false => 1,
-            };
+            let read_count =
+                (max_bytes - byte_count).div_ceil(epoch_bytes).min(MAX_CONCURRENT_EPOCH_READS);
             let new_count = read_count.saturating_sub(reads.len());
             reads.extend(heights.by_ref().take(new_count).map(read_epoch));
         }

@@ -17,17 +17,31 @@ pub(super) struct ExitRun<'a> {
     pub range: Gap,
 }
 
+/// Removes the first run from `exits`.
+fn take_exit_run<'a>(exits: &mut &'a [Exit]) -> Option<ExitRun<'a>> {
+    let Exit { destination, range_start, .. } = *exits.first()?;
+    // Most runs are short, so the search doubles its range instead of bisecting the epoch.
+    let mut bound = 1;
+    while exits.get(bound).is_some_and(|exit| exit.destination == destination) {
+        bound *= 2;
+    }
+    let candidates = &exits[..bound.min(exits.len())];
+    let run;
+    (run, *exits) = exits.split_at(candidates.partition_point(|it| it.destination == destination));
+    let count = run.partition_point(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
+    let range = Gap { start: range_start, end: run.last()?.position.next() };
+    Some(ExitRun { destination, automatic_exits: &run[..count], range })
+}
+
 pub(super) fn iterate_exit_runs(log: &ExitLog) -> impl Iterator<Item = ExitRun<'_>> {
     let mut remaining = log.get_exits();
-    std::iter::from_fn(move || {
-        let Exit { destination, range_start, .. } = *remaining.first()?;
-        let exits;
-        (exits, remaining) =
-            remaining.split_at(remaining.partition_point(|exit| exit.destination == destination));
-        let count = exits.partition_point(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
-        let range = Gap { start: range_start, end: exits.last()?.position.next() };
-        Some(ExitRun { destination, automatic_exits: &exits[..count], range })
-    })
+    std::iter::from_fn(move || take_exit_run(&mut remaining))
+}
+
+pub(super) fn find_exit_run(log: &ExitLog, destination: ChainId) -> Option<ExitRun<'_>> {
+    let exits = log.get_exits();
+    let mut remaining = &exits[exits.partition_point(|exit| exit.destination < destination)..];
+    take_exit_run(&mut remaining).filter(|run| run.destination == destination)
 }
 
 impl ExitRun<'_> {

@@ -2,6 +2,7 @@
 
 mod bundling;
 mod pair;
+mod recent_epochs;
 mod routers;
 mod state;
 
@@ -11,28 +12,34 @@ use std::time::Duration;
 
 use buttonwood_messages::health::LatePair;
 use buttonwood_node::NodeContext;
-use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_protocol::NodeId;
 use buttonwood_runtime::{Throttle, add_jitter};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub(crate) use self::state::PublisherCounts;
 use self::state::PublisherState;
 use crate::links::Senders;
 use crate::monitor::PublisherStatus;
 use crate::shared_state::SharedState;
-use crate::wire::RouterItem;
+use crate::wire::RouterMessage;
 use crate::{CertifiedExits, DeliveryMonitor, DeliveryProgress, ExitHistory, Generation};
 
-/// The time that history look-ups may take, a second and in a burst.
+/// The time that look-ups may take in the foreground, a second and in a burst.
 const LOOKUP_BUDGET_US: u64 = 500_000;
 const MIN_LOOKUP_COST: Duration = Duration::from_micros(50);
-/// A look-up that takes longer, as for an object store that is down, continues in the background, where it
-/// delays no other.
-const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+/// A look-up that takes longer waits for a lock, a disk or an object store. It continues in the background,
+/// where it delays no other, and where the history's own queue bounds its work.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(10);
+/// The most that one look-up counts in its destination's share.
+const MAX_LOOKUP_COST: Duration = Duration::from_millis(250);
 /// Each write is a log entry. A new sequencer sends a notice to each destination of the exits since the last.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
+/// A busy source writes after this many exits, but not more often than this.
+const PROGRESS_INTERVAL_EXITS: u64 = 1 << 16;
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct Publisher<'a> {
     context: &'a NodeContext,
@@ -49,6 +56,10 @@ impl PublisherStatus for SharedState<PublisherState> {
 
     fn count_pairs(&self) -> usize {
         self.read(PublisherState::count_pairs)
+    }
+
+    fn get_counts(&self) -> PublisherCounts {
+        self.read(|state| state.counts)
     }
 
     fn count_connected_relayers(&self) -> usize {
@@ -80,7 +91,9 @@ impl<'a> Publisher<'a> {
         self.state.modify(|state| {
             let stretched = self.context.get_host().stretch_interval(Duration::from_secs(1));
             state.stretch = stretched.as_secs_f64();
-            let result = modify(state, Instant::now());
+            let now = Instant::now();
+            let result = modify(state, now);
+            state.push_filter_checks(now);
             for (router, request) in state.requests.drain(..) {
                 self.senders.send_request(router, request);
             }
@@ -91,26 +104,16 @@ impl<'a> Publisher<'a> {
         })
     }
 
-    pub fn set_ranking(&self, relayers: &[NodeId]) {
-        self.modify_state(|state, _| state.routers.set_ranking(relayers));
+    pub fn set_ranking(&self, nearby: &[NodeId], distant: &[NodeId]) {
+        self.modify_state(|state, now| state.set_ranking(nearby, distant, now));
     }
 
     pub fn set_connected(&self, router: NodeId, is_connected: bool) {
         self.modify_state(|state, now| state.set_connected(router, is_connected, now));
     }
 
-    pub fn handle_items(
-        &self,
-        router: NodeId,
-        receipt_count: u32,
-        items: Vec<(ChainId, RouterItem)>,
-    ) {
-        self.modify_state(|state, now| {
-            state.record_receipts(router, receipt_count, now);
-            for (destination, item) in items {
-                state.handle_item(router, destination, item, now);
-            }
-        });
+    pub fn handle_message(&self, router: NodeId, message: RouterMessage) {
+        self.modify_state(|state, now| state.handle_message(router, message, now));
     }
 
     pub async fn publish_epochs(
@@ -164,6 +167,19 @@ impl<'a> Publisher<'a> {
         }
     }
 
+    /// Reduces the ranges that destinations lack to the parts with deliverable exits. After a failover, nearly
+    /// every destination lacks some that have none.
+    pub async fn run_trims(&self, history: &impl ExitHistory) -> Infallible {
+        loop {
+            self.state.wait_until(PublisherState::may_need_trim).await;
+            let ranges = self.state.modify(PublisherState::take_untrimmed_ranges);
+            if !ranges.is_empty() {
+                let ends = history.find_delivery_ends(&ranges).await;
+                self.modify_state(|state, now| state.trim_ranges(&ranges, ends, now));
+            }
+        }
+    }
+
     /// Runs one look-up at a time. At most one slow look-up of each destination goes on beside it.
     pub async fn run_lookups(&self, history: &impl ExitHistory) -> Infallible {
         let mut throttle = Throttle::new(LOOKUP_BUDGET_US, LOOKUP_BUDGET_US);
@@ -171,19 +187,26 @@ impl<'a> Publisher<'a> {
         let start_lookups = async {
             loop {
                 self.state.wait_until(PublisherState::may_need_lookup).await;
-                let Some(lookup) = self.modify_state(PublisherState::take_lookup) else { continue };
                 let started_at = Instant::now();
-                let get_cost = move || started_at.elapsed().clamp(MIN_LOOKUP_COST, LOOKUP_TIMEOUT);
+                let taken = self.modify_state(PublisherState::take_lookup);
+                let Some((lookup, mut found)) = taken else { continue };
+                let get_cost = move || started_at.elapsed().clamp(MIN_LOOKUP_COST, MAX_LOOKUP_COST);
                 let mut running = Box::pin(async move {
-                    let found = history.find_epoch(lookup.destination, lookup.gap).await;
+                    if found.is_none() {
+                        found = history.find_epoch(lookup.destination, lookup.gap).await;
+                    }
                     let durations = found.as_ref().map(|it| self.monitor.get_source_durations(it));
                     let found = found.zip(durations);
                     self.modify_state(|it, now| it.complete_lookup(lookup, found, get_cost(), now));
                 });
-                if timeout(LOOKUP_TIMEOUT, &mut running).await.is_err() {
-                    _ = slow_sender.unbounded_send(running);
-                }
-                throttle.charge_cost(get_cost().as_micros() as u64).await;
+                let cost = match timeout(LOOKUP_TIMEOUT, &mut running).await {
+                    Ok(()) => get_cost(),
+                    Err(_) => {
+                        _ = slow_sender.unbounded_send(running);
+                        LOOKUP_TIMEOUT
+                    }
+                };
+                throttle.charge_cost(cost.as_micros() as u64).await;
                 // The history may answer without waiting, and new epochs come first.
                 tokio::task::yield_now().await;
             }
@@ -196,7 +219,13 @@ impl<'a> Publisher<'a> {
         let (mut stored, mut stored_count) = (self.loaded_progress.clone(), 0);
         loop {
             self.state.wait_until(move |state| state.change_count != stored_count).await;
-            sleep(add_jitter(PROGRESS_INTERVAL, self.context.get_host().get_random_u64())).await;
+            let interval = add_jitter(PROGRESS_INTERVAL, self.context.get_host().get_random_u64());
+            let due_position = stored.end.0.saturating_add(PROGRESS_INTERVAL_EXITS);
+            let wait_for_exits = async {
+                self.state.wait_until(move |state| state.get_end().0 >= due_position).await;
+                sleep(MIN_PROGRESS_INTERVAL).await;
+            };
+            _ = timeout(interval, wait_for_exits).await;
             let (progress, count) =
                 self.state.read(|state| (state.get_progress(), state.change_count));
             let Some(progress) = progress else { continue };

@@ -21,12 +21,17 @@ use crate::{
 
 /// With more, neighbouring ranges are merged, and the destination has to list their gaps.
 const MAX_RANGES: usize = 4 * MAX_MESSAGE_RANGES;
-/// An exit is part of a backlog from this age on. Younger ones are sent first.
+/// An urgent notice shares the source's budget at a relayer with its bundles.
+const MAX_URGENT_RANGES: usize = 4_096;
+/// An exit is part of a backlog from this age on. Younger ones are sent first, except for its reserved credit.
 const BACKLOG_AGE: Duration = Duration::from_millis(2_500);
 /// A backlog has only this much credit in flight, so that its destination's epochs stay small.
 const BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 4;
 /// It also gets that of this many of the pair's present epochs, so that it outruns them.
 const BACKLOG_EPOCHS: u64 = 8;
+/// While both wait, a backlog keeps this fraction of the window, and younger exits keep the second.
+const BACKLOG_RESERVE_DIVISOR: u64 = 4;
+const RECENT_RESERVE_DIVISOR: u64 = 8;
 /// A range of unknown state is cut into pieces that grow by this factor towards its start, so that the
 /// gaps of old manual exits delay no recent exit.
 const PIECE_GROWTH: u64 = 16;
@@ -67,11 +72,13 @@ struct Range {
     is_suspect: bool,
     /// A relayer has reported it as claimed.
     is_unconfirmed: bool,
+    /// It is unsent, but may hold only manual exits or none. No look-up starts until the index has trimmed it.
+    is_untrimmed: bool,
 }
 
 impl Range {
     fn new(state: RangeState, is_new: bool, now: Instant) -> Self {
-        let (noticed_at, is_suspect, is_unconfirmed) = Default::default();
+        let (noticed_at, is_suspect, is_unconfirmed, is_untrimmed) = Default::default();
         Self {
             state,
             created_at: now,
@@ -80,11 +87,13 @@ impl Range {
             noticed_at,
             is_suspect,
             is_unconfirmed,
+            is_untrimmed,
         }
     }
 
     fn change_state(self, state: RangeState, now: Instant) -> Self {
-        Self { created_at: self.created_at, ..Self::new(state, self.is_new, now) }
+        let is_untrimmed = self.state == RangeState::Unknown;
+        Self { created_at: self.created_at, is_untrimmed, ..Self::new(state, self.is_new, now) }
     }
 
     fn is_unsent(&self) -> bool {
@@ -102,17 +111,18 @@ pub(super) struct Selection<'a> {
     pub filter_id: FilterId,
     pub listed_tokens: &'a BTreeSet<TokenId>,
     pub relayer: NodeId,
-    /// The most credit that may be in flight afterwards.
-    pub credit_limit: u64,
+    pub window: u64,
+    pub is_backlog: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Pair {
     ranges: RangeMap<Range>,
     pub held: Option<HeldExits>,
-    /// By the position of its first exit, the credit of each bundle in flight, and their sum.
-    credits: BTreeMap<Position, u64>,
-    credit: u64,
+    /// By the position of its first exit, the credit of each bundle in flight, and whether it is a backlog's.
+    credits: BTreeMap<Position, (u64, bool)>,
+    /// Their sums, indexed by that flag.
+    credit_sums: [u64; 2],
     /// The end and the length of the last run that was published.
     published_end: Position,
     last_run_length: u64,
@@ -137,6 +147,10 @@ pub(super) struct Pair {
     pub filter_request: Option<(NodeId, Instant)>,
     /// The consecutive answers that have shown a stale filter.
     pub filter_mismatch_count: u32,
+    /// Whether the cached filter has been compared with the destination's since the pair was opened.
+    pub is_filter_checked: bool,
+    /// The relayer whose receipt completes that comparison.
+    pub filter_check_relayer: Option<NodeId>,
 
     /// The duration and the end of the last pause of look-ups.
     resend_pause: Option<(Duration, Instant)>,
@@ -149,6 +163,14 @@ impl Pair {
 
     pub fn get_first_position(&self) -> Option<Position> {
         self.ranges.iter().next().map(|(range, _)| range.start)
+    }
+
+    /// Returns a position in the first epoch that may have to be sent again.
+    pub fn find_first_needed_position(&self) -> Option<Position> {
+        self.ranges.iter().next().map(|(gap, range)| match range.state {
+            RangeState::Sent(_) => Position(gap.end.0 - 1),
+            RangeState::Unsent | RangeState::Unknown => gap.start,
+        })
     }
 
     /// A range that an earlier sequencer may have published counts as older by `inherited_age`.
@@ -195,20 +217,59 @@ impl Pair {
         }
     }
 
-    /// Returns the most credit that may be in flight after a bundle from the history.
-    pub fn compute_lookup_credit(&self, is_backlog: bool, window: u64) -> u64 {
-        match is_backlog {
-            true => (BACKLOG_CREDIT + BACKLOG_EPOCHS * self.last_run_length).min(window / 8 * 7),
-            false => window,
+    /// Returns the credit that further bundles of a backlog, or of younger exits, may take.
+    fn compute_free_credit(&self, is_backlog: bool, window: u64, now: Instant) -> u64 {
+        let [recent_credit, backlog_credit] = self.credit_sums;
+        let free_credit = window.saturating_sub(recent_credit + backlog_credit);
+        let max_backlog_credit = BACKLOG_CREDIT + BACKLOG_EPOCHS * self.last_run_length;
+        let backlog_reserve = max_backlog_credit.min(window / BACKLOG_RESERVE_DIVISOR);
+        let reserve = backlog_reserve.saturating_sub(backlog_credit);
+        if is_backlog {
+            let shared = free_credit.saturating_sub(window / RECENT_RESERVE_DIVISOR);
+            let max_credit = max_backlog_credit.saturating_sub(backlog_credit);
+            return shared.max(reserve).min(free_credit).min(max_credit);
         }
+        // With this much free credit the reserve limits no bundle, which saves the search.
+        let has_backlog = free_credit < reserve + compute_bundle_credit(MAX_BUNDLE_EXITS)
+            && self.iterate_unsent().any(|(_, range)| range.is_backlog(now));
+        free_credit.saturating_sub(if has_backlog { reserve } else { 0 })
     }
 
-    /// Returns the next range to look up that there is credit for: recent ones, and then the longest waiting.
+    fn iterate_unsent(&self) -> impl DoubleEndedIterator<Item = (Gap, &Range)> {
+        self.ranges.iter().filter(|(_, range)| range.is_unsent())
+    }
+
+    pub fn has_unsent_range(&self) -> bool {
+        self.iterate_unsent().next().is_some()
+    }
+
+    /// Returns the oldest recent range that there is credit for, or else the backlog's oldest.
     pub fn find_lookup(&self, window: u64, now: Instant) -> Option<Gap> {
-        let unsent = self.ranges.iter().filter(|(_, range)| range.is_unsent());
-        let (gap, range) = unsent.min_by_key(|(_, it)| (it.is_backlog(now), it.changed_at))?;
-        let limit = self.compute_lookup_credit(range.is_backlog(now), window);
-        (self.credit + BUNDLE_CREDIT_OVERHEAD < limit).then_some(gap)
+        let mut oldest = [None::<(Instant, Gap)>; 2];
+        for (gap, range) in self.iterate_unsent().filter(|(_, range)| !range.is_untrimmed) {
+            let found = &mut oldest[usize::from(range.is_backlog(now))];
+            if found.is_none_or(|(created_at, _)| range.created_at < created_at) {
+                *found = Some((range.created_at, gap));
+            }
+        }
+        [false, true].into_iter().find_map(|is_backlog| {
+            let (_, gap) = oldest[usize::from(is_backlog)]?;
+            let free_credit = self.compute_free_credit(is_backlog, window, now);
+            (free_credit > BUNDLE_CREDIT_OVERHEAD).then_some(gap)
+        })
+    }
+
+    /// Lists the latest first, because the earlier ones are mostly the gaps of manual exits.
+    pub fn iterate_untrimmed(&self) -> impl Iterator<Item = Gap> {
+        self.iterate_unsent().rev().filter(|(_, range)| range.is_untrimmed).map(|(gap, _)| gap)
+    }
+
+    /// The caller has found no deliverable exit in `bounds` from `end` on.
+    pub fn trim_range(&mut self, bounds: Gap, end: Position) {
+        let end = end.clamp(bounds.start, bounds.end);
+        self.remove_unsent(Gap { start: end, end: bounds.end });
+        let replace = |range| Some(Range { is_untrimmed: false, ..range });
+        self.ranges.replace_parts(bounds, |range| range.is_untrimmed, replace);
     }
 
     /// Returns whether the first unsent part of `bounds` is a backlog, or `None` if it has none.
@@ -231,7 +292,7 @@ impl Pair {
         selection: &Selection,
         now: Instant,
     ) -> Option<Vec<ClaimedExit>> {
-        let free_credit = selection.credit_limit.saturating_sub(self.credit);
+        let free_credit = self.compute_free_credit(selection.is_backlog, selection.window, now);
         let capacity = free_credit.checked_sub(BUNDLE_CREDIT_OVERHEAD + 1)? as usize + 1;
         let capacity = capacity.min(MAX_BUNDLE_EXITS);
         let (mut exits, mut sent, mut examined) = (Vec::new(), Vec::<(Gap, Range)>::new(), *bounds);
@@ -269,8 +330,10 @@ impl Pair {
         }
         if let Some(first) = exits.first() {
             let credit = compute_bundle_credit(exits.len());
-            *self.credits.entry(first.position).or_default() += credit;
-            self.credit += credit;
+            let (held_credit, is_backlog) =
+                self.credits.entry(first.position).or_insert((0, selection.is_backlog));
+            *held_credit += credit;
+            self.credit_sums[usize::from(*is_backlog)] += credit;
         }
         self.limit_range_count(now);
         (refused.is_some() || !exits.is_empty()).then_some(exits)
@@ -310,7 +373,7 @@ impl Pair {
             if self.ranges.iterate_overlaps(bounds).any(|(_, range)| is_selected(range)) {
                 self.return_credit(bounds);
             }
-            let replace = |range| Some(Range { is_unconfirmed: true, ..range });
+            let replace = |range| Some(Range { is_unconfirmed: true, is_suspect: false, ..range });
             self.ranges.replace_parts(bounds, is_selected, replace);
         }
         self.limit_range_count(now);
@@ -361,14 +424,23 @@ impl Pair {
 
     fn return_credit(&mut self, bounds: Gap) {
         let returned = self.credits.extract_if(bounds.start..bounds.end, |_, _| true);
-        self.credit -= returned.map(|(_, credit)| credit).sum::<u64>();
+        for (_, (credit, is_backlog)) in returned {
+            self.credit_sums[usize::from(is_backlog)] -= credit;
+        }
     }
 
     /// Marks what went through `relayer`, and what is unknown, for the next urgent notice.
     pub fn suspect_ranges(&mut self, relayer: NodeId) {
+        self.filter_check_relayer.take_if(|asked| *asked == relayer);
         for (_, range) in self.ranges.iter_mut() {
             range.is_suspect |= !range.is_unconfirmed
                 && [RangeState::Sent(relayer), RangeState::Unknown].contains(&range.state);
+        }
+    }
+
+    pub fn suspect_unknown_ranges(&mut self) {
+        for (_, range) in self.ranges.iter_mut() {
+            range.is_suspect |= !range.is_unconfirmed && range.state == RangeState::Unknown;
         }
     }
 
@@ -397,12 +469,12 @@ impl Pair {
     pub fn take_urgent_notice(&mut self, now: Instant) -> Vec<Gap> {
         self.urgent_noticed_at = Some(now);
         // Consecutive lost bundles are one gap at the destination, whatever their number of ranges.
-        if self.ranges.iter().filter(|(_, it)| it.is_suspect).nth(MAX_MESSAGE_RANGES).is_some() {
+        if self.ranges.iter().filter(|(_, it)| it.is_suspect).nth(MAX_URGENT_RANGES).is_some() {
             self.merge_ranges(now, |length, left, right| {
                 left.is_suspect && right.is_suspect && length <= LAST_PIECE_POSITIONS
             });
         }
-        let notice = self.take_ranges(|range| range.is_suspect, now);
+        let notice = self.take_ranges(|range| range.is_suspect, MAX_URGENT_RANGES, now);
         self.ranges.iter_mut().for_each(|(_, range)| range.is_suspect = false);
         notice
     }
@@ -440,6 +512,7 @@ impl Pair {
                 is_eligible(range) && range.noticed_at.is_none()
                     || lists_all && is_overdue(range, Duration::ZERO)
             },
+            MAX_MESSAGE_RANGES,
             now,
         );
         if notice.is_empty() && !is_filter_due && !(lists_all && self.held.is_some()) {
@@ -472,14 +545,19 @@ impl Pair {
     }
 
     /// Lists the latest first, and the unconfirmed ones last.
-    fn take_ranges(&mut self, is_selected: impl Fn(&Range) -> bool, now: Instant) -> Vec<Gap> {
+    fn take_ranges(
+        &mut self,
+        is_selected: impl Fn(&Range) -> bool,
+        max_count: usize,
+        now: Instant,
+    ) -> Vec<Gap> {
         let mut notice = Vec::<Gap>::new();
         for is_unconfirmed in [false, true] {
             for (gap, range) in self.ranges.iter_mut().rev() {
                 if range.is_unconfirmed != is_unconfirmed || !is_selected(range) {
                     continue;
                 }
-                let is_full = notice.len() == MAX_MESSAGE_RANGES;
+                let is_full = notice.len() == max_count;
                 match notice.last_mut() {
                     Some(last) if last.start == gap.end && range.state != RangeState::Unknown => {
                         last.start = gap.start;

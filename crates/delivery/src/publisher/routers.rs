@@ -1,6 +1,6 @@
 //! The routers to which a source is connected, and its choice among them for each destination.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use buttonwood_protocol::{ChainId, NodeId};
@@ -29,8 +29,14 @@ pub(super) const MAX_UNRECEIPTED_LOOKUP_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(super) struct Routers {
     relayers: BTreeMap<NodeId, Relayer>,
-    /// The connected ones, in ascending order. All chains prefer the first, which lets it batch.
+    /// The connected ones, in ascending order.
     pub gateways: Vec<NodeId>,
+    /// The relayers of this zone have the ranks below this.
+    nearby_count: usize,
+    /// Whether the destinations are spread over all of those. One relayer would limit a busy source.
+    pub is_striping: bool,
+    /// The destinations that a relayer has seen with another subscription than the default.
+    filtering_chains: BTreeSet<ChainId>,
     /// The longest recent wait for a receipt, and when it was recorded.
     receipt_wait: Option<(Duration, Instant)>,
 }
@@ -41,21 +47,24 @@ struct Relayer {
     is_connected: bool,
     is_silent: bool,
     was_silent: bool,
+    has_listed_filtering_chains: bool,
     penalty_end: Option<Instant>,
     /// By destination, until when it is avoided, and until when it is not used.
     losses: BTreeMap<ChainId, Instant>,
     unreachable: BTreeMap<ChainId, Instant>,
-    /// The size of each push without a receipt, and their sum.
-    pushes: VecDeque<usize>,
+    /// The size of each push without a receipt, with the destinations whose filter it only checks.
+    pushes: VecDeque<(usize, Vec<ChainId>)>,
+    /// The sum of those sizes.
     unreceipted_bytes: usize,
     /// While a receipt is outstanding, the start of the wait for a message, and the time to give up.
     wait: Option<(Instant, Instant)>,
 }
 
 impl Routers {
-    /// Takes every relayer of the pool, the preferred one first.
-    pub fn set_ranking(&mut self, ranking: &[NodeId]) {
-        for (rank, node) in ranking.iter().enumerate() {
+    /// Takes every relayer of the pool, the preferred ones first.
+    pub fn set_ranking(&mut self, nearby: &[NodeId], distant: &[NodeId]) {
+        self.nearby_count = nearby.len();
+        for (rank, node) in nearby.iter().chain(distant).enumerate() {
             self.relayers.entry(*node).or_default().rank = rank;
         }
     }
@@ -74,6 +83,19 @@ impl Routers {
 
     pub fn count_connected_relayers(&self) -> usize {
         self.relayers.values().filter(|relayer| relayer.is_connected).count()
+    }
+
+    pub fn add_filtering_chains(&mut self, node: NodeId, chains: impl Iterator<Item = ChainId>) {
+        if let Some(relayer) = self.relayers.get_mut(&node) {
+            relayer.has_listed_filtering_chains = true;
+            self.filtering_chains.extend(chains);
+        }
+    }
+
+    /// Returns false if the relayer has only seen the default subscription of `destination`.
+    pub fn may_filter(&self, node: NodeId, destination: ChainId) -> bool {
+        !self.relayers[&node].has_listed_filtering_chains
+            || self.filtering_chains.contains(&destination)
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
@@ -126,25 +148,37 @@ impl Routers {
                 relayer.unreachable.get(&destination),
             ]
             .map(|end| end.copied().filter(|end| *end > now));
-            let key = (relayer.is_silent, loss_end, penalty_end, relayer.rank);
+            let rank = match self.is_striping && relayer.rank < self.nearby_count {
+                true => (relayer.rank + destination.0 as usize) % self.nearby_count,
+                false => relayer.rank,
+            };
+            let key = (relayer.is_silent, loss_end, penalty_end, rank);
             (relayer.is_connected && unreachable_end.is_none()).then_some((key, *node, relayer))
         })
     }
 
     /// `stretch` is the factor by which the host's congestion lengthens timeouts.
-    pub fn record_push(&mut self, node: NodeId, size_bytes: usize, stretch: f64, now: Instant) {
+    pub fn record_push(
+        &mut self,
+        node: NodeId,
+        (size_bytes, checked_chains): (usize, Vec<ChainId>),
+        stretch: f64,
+        now: Instant,
+    ) {
         let deadline = now + self.compute_receipt_timeout(stretch, now);
         let relayer = self.relayers.get_mut(&node).expect("the relayer was selected");
-        relayer.pushes.push_back(size_bytes);
+        relayer.pushes.push_back((size_bytes, checked_chains));
         relayer.unreceipted_bytes += size_bytes;
         relayer.wait.get_or_insert((now, deadline));
     }
 
-    /// Returns whether the relayer has become available for bundles from the history.
+    /// Returns whether the relayer has become available for bundles from the history. Adds the destinations
+    /// of the completed checks to `checked_chains`.
     pub fn record_message(
         &mut self,
         node: NodeId,
         receipt_count: u32,
+        checked_chains: &mut Vec<ChainId>,
         stretch: f64,
         now: Instant,
     ) -> bool {
@@ -156,7 +190,10 @@ impl Routers {
         let relayer = self.relayers.get_mut(&node).expect("it has just been read");
         let was_full = relayer.unreceipted_bytes >= MAX_UNRECEIPTED_LOOKUP_BYTES;
         let count = relayer.pushes.len().min(receipt_count as usize);
-        relayer.unreceipted_bytes -= relayer.pushes.drain(..count).sum::<usize>();
+        for (size_bytes, chains) in relayer.pushes.drain(..count) {
+            relayer.unreceipted_bytes -= size_bytes;
+            checked_chains.extend(chains);
+        }
         relayer.wait = (!relayer.pushes.is_empty()).then_some((now, deadline));
         relayer.is_silent = false;
         was_full && relayer.unreceipted_bytes < MAX_UNRECEIPTED_LOOKUP_BYTES

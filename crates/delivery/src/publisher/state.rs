@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use buttonwood_messages::health::LatePair;
 use buttonwood_protocol::{ChainId, Gap, NodeId, Position, Registry, encode, measure_encoding};
+use bytes::Bytes;
 use tokio::time::Instant;
 
-use super::bundling::{ExitRun, build_pushes, iterate_exit_runs};
+use super::bundling::{ExitRun, build_pushes, find_exit_run, iterate_exit_runs};
 use super::pair::{Pair, Selection};
+use super::recent_epochs::RecentEpochs;
 use super::routers::{MAX_UNRECEIPTED_BYTES, MAX_UNRECEIPTED_LOOKUP_BYTES, Routers};
 use crate::wire::{
-    Acknowledgement, AddressedMessage, BundleBody, EpochContext, PeerMessage, PushedBundle,
-    RouterItem, RouterRequest, SourceDurations,
+    Acknowledgement, AddressedMessage, BundleBody, EpochContext, MAX_UNKNOWN_CHAINS, PeerMessage,
+    PushedBundle, RouterItem, RouterMessage, RouterRequest, SourceDurations,
 };
 use crate::{
     CertifiedExits, DeliveryProgress, ExitFilter, FilterCache, FilterId, Generation,
@@ -38,6 +40,21 @@ const FILTER_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const LATE_AGE: Duration = Duration::from_secs(5);
 /// With an older range the gateways are asked to examine this source, before `status` has to fail.
 const PROBLEM_AGE: Duration = Duration::from_secs(8);
+
+/// A source spreads its destinations over the nearby relayers once an epoch has this many of them, or of exits.
+const MIN_STRIPED_DESTINATIONS: usize = 256;
+const MIN_STRIPED_EXITS: usize = 4_096;
+/// One read of the index trims this many ranges, or one of each destination.
+const TRIM_BATCH_RANGES: usize = 2_048;
+
+/// What a source has done since its sequencer started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PublisherCounts {
+    pub pushed_exit_count: u64,
+    /// Those of them that were not pushed when their epoch was certified, or were pushed again.
+    pub delayed_exit_count: u64,
+    pub history_lookup_count: u64,
+}
 
 /// A call of `ExitHistory::find_epoch`.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +91,8 @@ pub(super) struct PublisherState {
     lag_count: u64,
     pub change_count: u64,
     next_revision: u64,
+    recent_epochs: RecentEpochs,
+    pub counts: PublisherCounts,
 
     tick_time: Option<Instant>,
     pair_timers: BTreeSet<(Instant, ChainId)>,
@@ -83,10 +102,19 @@ pub(super) struct PublisherState {
     /// That of the last look-up that has started. No destination's is lower.
     min_lookup_time: Duration,
     running_lookups: BTreeSet<ChainId>,
+    /// The destinations that may have untrimmed ranges.
+    trim_queue: BTreeSet<ChainId>,
 
+    /// By relayer, the destinations whose filter it has to compare with the cached one.
+    filter_checks: BTreeMap<NodeId, Vec<ChainId>>,
     pub requests: Vec<(NodeId, RouterRequest)>,
     /// By router, and whether they are urgent.
     pub messages: BTreeMap<(NodeId, bool), Vec<AddressedMessage>>,
+}
+
+/// Returns whether exits for `destination` may go to `relayer` under the cached filter.
+fn is_filter_known(pair: &Pair, routers: &Routers, relayer: NodeId, destination: ChainId) -> bool {
+    !pair.is_filter_stale && (pair.is_filter_checked || !routers.may_filter(relayer, destination))
 }
 
 impl PublisherState {
@@ -114,12 +142,16 @@ impl PublisherState {
             lag_count: 0,
             change_count: 0,
             next_revision: first_revision,
+            recent_epochs: RecentEpochs::default(),
+            counts: PublisherCounts::default(),
             tick_time: None,
             pair_timers: BTreeSet::new(),
             lookup_queue: BTreeSet::new(),
             lookup_times: BTreeMap::new(),
             min_lookup_time: Duration::ZERO,
             running_lookups: BTreeSet::new(),
+            trim_queue: BTreeSet::new(),
+            filter_checks: BTreeMap::new(),
             requests: Vec::new(),
             messages: BTreeMap::new(),
         };
@@ -164,6 +196,10 @@ impl PublisherState {
         for destination in Vec::from_iter(self.pairs.keys().copied()) {
             self.advance_pair(destination, now);
         }
+    }
+
+    pub fn get_end(&self) -> Position {
+        self.end
     }
 
     /// Returns `None` while `pairs` may lack exits.
@@ -244,8 +280,11 @@ impl PublisherState {
         if certified.certificate.inclusion.is_over_quota {
             return;
         }
-        let mut bundles = BTreeMap::new();
-        for run in iterate_exit_runs(&certified.log) {
+        let (runs, mut bundles) =
+            (Vec::from_iter(iterate_exit_runs(&certified.log)), BTreeMap::new());
+        self.routers.is_striping |= runs.len() >= MIN_STRIPED_DESTINATIONS
+            || certified.log.get_exits().len() >= MIN_STRIPED_EXITS;
+        for run in runs {
             if !run.automatic_exits.is_empty() && !self.registry.lacks_replicas(run.destination) {
                 let bounds = self.open_pair(run.destination, now).add_run(&run, now);
                 if !self.select_bundles((certified, &run), bounds, None, &mut bundles, now) {
@@ -254,6 +293,15 @@ impl PublisherState {
             }
         }
         self.push_bundles(certified, durations, bundles, now);
+        self.keep_epoch(certified, now);
+    }
+
+    /// The next tick evicts the epoch unless a range needs it.
+    fn keep_epoch(&mut self, certified: &CertifiedExits, now: Instant) {
+        if !self.pairs.is_empty() {
+            self.recent_epochs.insert_epoch(certified, self.compute_window(), now);
+            self.schedule_tick(now);
+        }
     }
 
     /// Adds the unsent exits in `bounds` to `bundles`, and returns whether none is left. `is_backlog` is
@@ -268,12 +316,10 @@ impl PublisherState {
     ) -> bool {
         let (destination, window) = (run.destination, self.compute_window());
         let pair = self.pairs.get_mut(&destination).expect("the caller has found the pair");
-        let (max_bytes, credit_limit) = match is_backlog {
-            None => (MAX_UNRECEIPTED_BYTES, window),
-            Some(it) => (MAX_UNRECEIPTED_LOOKUP_BYTES, pair.compute_lookup_credit(it, window)),
-        };
+        let max_bytes = is_backlog.map_or(MAX_UNRECEIPTED_BYTES, |_| MAX_UNRECEIPTED_LOOKUP_BYTES);
         let relayer = self.routers.select_relayer(destination, max_bytes, now);
-        let Some(relayer) = relayer.filter(|_| !pair.is_filter_stale) else { return false };
+        let relayer = relayer.filter(|it| is_filter_known(pair, &self.routers, *it, destination));
+        let Some(relayer) = relayer else { return false };
         let (cached, mut fallback) = (self.filters.get(&destination), ExitFilter::default());
         if cached.is_some_and(|cached| cached.filter.is_none()) {
             let tokens = run.automatic_exits.iter().map(|exit| exit.payment.token);
@@ -284,11 +330,14 @@ impl PublisherState {
             filter_id: cached.map(|cached| cached.id).unwrap_or_default(),
             listed_tokens: self.registry.get_listed_tokens(),
             relayer,
-            credit_limit,
+            window,
+            is_backlog: is_backlog == Some(true),
         };
         while bounds.start < bounds.end
             && let Some(exits) = pair.take_bundle(run, &mut bounds, &selection, now)
         {
+            self.counts.pushed_exit_count += exits.len() as u64;
+            self.counts.delayed_exit_count += is_backlog.map_or(0, |_| exits.len() as u64);
             let body = match exits.is_empty() {
                 true => Vec::new(),
                 false => {
@@ -317,10 +366,32 @@ impl PublisherState {
         let context = encode(&EpochContext { source, inclusion, source_durations }).into();
         for (relayer, bundles) in bundles {
             for (request, size_bytes) in build_pushes(&context, bundles) {
-                self.routers.record_push(relayer, size_bytes, self.stretch, now);
+                self.routers.record_push(relayer, (size_bytes, Vec::new()), self.stretch, now);
                 self.requests.push((relayer, request));
             }
         }
+    }
+
+    /// Pushes an empty bundle for each check. The relayer objects to another filter before its receipt.
+    pub fn push_filter_checks(&mut self, now: Instant) {
+        for (relayer, mut destinations) in std::mem::take(&mut self.filter_checks) {
+            let checks = Vec::from_iter(destinations.iter().map(|&destination| {
+                let filter_id = self.get_cached_filter_id(destination);
+                PushedBundle { destination, filter_id, body: Bytes::new() }
+            }));
+            let context = Bytes::new();
+            let mut pushes = build_pushes(&context, checks).peekable();
+            while let Some((request, size_bytes)) = pushes.next() {
+                let is_last = pushes.peek().is_none();
+                let checked = if is_last { std::mem::take(&mut destinations) } else { Vec::new() };
+                self.routers.record_push(relayer, (size_bytes, checked), self.stretch, now);
+                self.requests.push((relayer, request));
+            }
+        }
+    }
+
+    fn get_cached_filter_id(&self, destination: ChainId) -> FilterId {
+        self.filters.get(&destination).map(|cached| cached.id).unwrap_or_default()
     }
 
     fn compute_window(&self) -> u64 {
@@ -335,8 +406,9 @@ impl PublisherState {
             if let Some(time) = self.lookup_times.remove(&destination) {
                 self.lookup_queue.remove(&(time, destination));
             }
-            if self.pairs.is_empty() && self.routers.count_connected_relayers() > 0 {
-                self.tick_time = None;
+            if self.pairs.is_empty() {
+                self.recent_epochs = RecentEpochs::default();
+                self.tick_time.take_if(|_| self.routers.count_connected_relayers() > 0);
             }
             return;
         }
@@ -353,6 +425,15 @@ impl PublisherState {
                     self.requests.push((relayer, RouterRequest::GetFilter(destination)));
                 }
             }
+        }
+        if !pair.is_filter_stale
+            && !pair.is_filter_checked
+            && pair.has_unsent_range()
+            && let Some(relayer) = find_relayer(&self.routers)
+            && self.routers.may_filter(relayer, destination)
+            && pair.filter_check_relayer.replace(relayer) != Some(relayer)
+        {
+            self.filter_checks.entry(relayer).or_default().push(destination);
         }
         if pair.has_suspect_range()
             && let Some(relayer) = find_relayer(&self.routers)
@@ -387,33 +468,76 @@ impl PublisherState {
 
     fn find_lookup(&self, destination: ChainId, now: Instant) -> Option<Lookup> {
         let pair = self.pairs.get(&destination)?;
-        if pair.is_filter_stale
-            || pair.get_resend_time(now).is_some()
-            || self.running_lookups.contains(&destination)
-        {
+        if pair.get_resend_time(now).is_some() || self.running_lookups.contains(&destination) {
             return None;
         }
         let gap = pair.find_lookup(self.compute_window(), now)?;
-        self.routers.select_relayer(destination, MAX_UNRECEIPTED_LOOKUP_BYTES, now)?;
-        Some(Lookup { destination, gap })
+        let relayer =
+            self.routers.select_relayer(destination, MAX_UNRECEIPTED_LOOKUP_BYTES, now)?;
+        is_filter_known(pair, &self.routers, relayer, destination)
+            .then_some(Lookup { destination, gap })
+    }
+
+    pub fn may_need_trim(&self) -> bool {
+        !self.trim_queue.is_empty()
+    }
+
+    /// Returns the arguments of `ExitHistory::find_delivery_ends`, with an equal share for each destination.
+    pub fn take_untrimmed_ranges(&mut self) -> Vec<(ChainId, Gap)> {
+        let destinations = std::mem::take(&mut self.trim_queue);
+        let share = TRIM_BATCH_RANGES.div_ceil(destinations.len().max(1));
+        let pairs = destinations.iter().filter_map(|chain| self.pairs.get_key_value(chain));
+        Vec::from_iter(pairs.flat_map(|(&destination, pair)| {
+            pair.iterate_untrimmed().take(share).map(move |gap| (destination, gap))
+        }))
+    }
+
+    pub fn trim_ranges(&mut self, ranges: &[(ChainId, Gap)], ends: Vec<Position>, now: Instant) {
+        for (&(destination, gap), end) in ranges.iter().zip(ends) {
+            if let Some(pair) = self.pairs.get_mut(&destination) {
+                pair.trim_range(gap, end);
+            }
+        }
+        self.change_count += 1;
+        for group in ranges.chunk_by(|left, right| left.0 == right.0) {
+            self.trim_queue.insert(group[0].0);
+            self.advance_pair(group[0].0, now);
+        }
     }
 
     pub fn may_need_lookup(&self) -> bool {
         !self.lookup_queue.is_empty()
     }
 
-    pub fn take_lookup(&mut self, now: Instant) -> Option<Lookup> {
+    /// Also returns the look-up's result if that is in memory.
+    pub fn take_lookup(&mut self, now: Instant) -> Option<(Lookup, Option<CertifiedExits>)> {
         loop {
             let (time, destination) = self.lookup_queue.pop_first()?;
             if let Some(lookup) = self.find_lookup(destination, now) {
                 self.min_lookup_time = self.min_lookup_time.max(time);
                 self.running_lookups.insert(destination);
-                return Some(lookup);
+                let found = self.recent_epochs.find_epoch(destination, lookup.gap);
+                self.counts.history_lookup_count += u64::from(found.is_none());
+                return Some((lookup, found));
             }
         }
     }
 
-    /// Every destination that has unsent exits in the epoch shares the look-up.
+    /// Returns at least the runs of `destination`, and of the others that wait for a look-up.
+    fn list_needed_runs<'a>(
+        &self,
+        destination: ChainId,
+        CertifiedExits { log, .. }: &'a CertifiedExits,
+    ) -> Vec<ExitRun<'a>> {
+        if self.lookup_queue.len() + self.running_lookups.len() >= log.get_exits().len() / 4 {
+            return iterate_exit_runs(log).collect();
+        }
+        let queued = self.lookup_queue.iter().map(|(_, chain)| chain);
+        let chains = BTreeSet::from_iter(queued.chain(&self.running_lookups).chain([&destination]));
+        chains.into_iter().filter_map(|chain| find_exit_run(log, *chain)).collect()
+    }
+
+    /// Every destination that waits for exits of the epoch shares the look-up.
     pub fn complete_lookup(
         &mut self,
         Lookup { destination, gap }: Lookup,
@@ -424,7 +548,9 @@ impl PublisherState {
         self.running_lookups.remove(&destination);
         self.lookup_times.entry(destination).and_modify(|time| *time += duration);
         self.change_count += 1;
-        let runs = Vec::from_iter(found.iter().flat_map(|(it, _)| iterate_exit_runs(&it.log)));
+        let runs =
+            found.as_ref().map(|(certified, _)| self.list_needed_runs(destination, certified));
+        let runs = runs.unwrap_or_default();
         let own_run = runs.iter().find(|run| run.destination == destination);
         if let Some(pair) = self.pairs.get_mut(&destination) {
             let end = own_run.map_or(gap.end, |run| run.range.start);
@@ -449,15 +575,32 @@ impl PublisherState {
                 }
             }
             self.push_bundles(certified, *durations, bundles, now);
+            self.keep_epoch(certified, now);
         }
         self.advance_pair(destination, now);
+    }
+
+    pub fn set_ranking(&mut self, nearby: &[NodeId], distant: &[NodeId], now: Instant) {
+        self.routers.set_ranking(nearby, distant);
+        self.repeat_rerouted_notices(now);
+    }
+
+    /// A new sequencer's notices take whichever relayer has answered first, and that may discard them.
+    fn repeat_rerouted_notices(&mut self, now: Instant) {
+        for (&destination, pair) in &mut self.pairs {
+            let preferred = self.routers.select_relayer(destination, usize::MAX, now);
+            if pair.notice_relayers[0].is_some_and(|relayer| Some(relayer) != preferred) {
+                pair.suspect_unknown_ranges();
+            }
+        }
+        self.modify_pairs(now, |_| {});
     }
 
     pub fn set_connected(&mut self, router: NodeId, is_connected: bool, now: Instant) {
         let is_first_gateway = self.routers.gateways.is_empty();
         self.routers.set_connected(router, is_connected);
         match (router, is_connected) {
-            (NodeId::Relayer(_), true) => self.modify_pairs(now, |_| {}),
+            (NodeId::Relayer(_), true) => self.repeat_rerouted_notices(now),
             (NodeId::Relayer(_), false) => self.modify_pairs(now, |it| it.suspect_ranges(router)),
             // The gateway has forgotten the notices in its queues, and who watches whom.
             _ if !is_connected || is_first_gateway => {
@@ -468,24 +611,54 @@ impl PublisherState {
         self.schedule_tick(now);
     }
 
-    pub fn record_receipts(&mut self, router: NodeId, receipt_count: u32, now: Instant) {
-        if self.routers.record_message(router, receipt_count, self.stretch, now) {
+    /// Each item is from or about the chain beside it. A [`PeerMessage`] is well formed.
+    pub fn handle_message(
+        &mut self,
+        router: NodeId,
+        RouterMessage { receipt_count, items }: RouterMessage,
+        now: Instant,
+    ) {
+        let mut checked_chains = Vec::new();
+        if self.routers.record_message(
+            router,
+            receipt_count,
+            &mut checked_chains,
+            self.stretch,
+            now,
+        ) {
             self.modify_pairs(now, |_| {});
         }
         if self.routers.take_recovery(router) {
             self.modify_pairs(now, |pair| pair.void_notices(router));
         }
+        for (destination, item) in items {
+            if let RouterItem::FilteringChains(chains) = item {
+                let end = ChainId(self.registry.get_chain_count() + MAX_UNKNOWN_CHAINS);
+                self.routers
+                    .add_filtering_chains(router, chains.into_iter().filter(|it| *it < end));
+            } else {
+                self.handle_item(router, destination, item, now);
+            }
+        }
+        // An objection among the items has cancelled its check.
+        for destination in checked_chains {
+            if let Some(pair) = self.pairs.get_mut(&destination)
+                && pair.filter_check_relayer.take_if(|relayer| *relayer == router).is_some()
+            {
+                pair.is_filter_checked = true;
+                self.advance_pair(destination, now);
+            }
+        }
     }
 
-    /// Handles an item from or about `destination`. A [`PeerMessage`] is well formed.
-    pub fn handle_item(
+    fn handle_item(
         &mut self,
         router: NodeId,
         destination: ChainId,
         item: RouterItem,
         now: Instant,
     ) {
-        let cached_id = self.filters.get(&destination).map(|it| it.id).unwrap_or_default();
+        let cached_id = self.get_cached_filter_id(destination);
         let is_gateway = matches!(router, NodeId::Gateway(_));
         // A relayer's word only ever causes notices and repeated bundles.
         let is_credible = is_gateway || self.routers.gateways.is_empty();
@@ -495,7 +668,9 @@ impl PublisherState {
         match item {
             RouterItem::Message(PeerMessage::Missing(missing, filter_id)) if may_answer => {
                 pair.is_filter_stale |= filter_id != cached_id;
+                pair.is_filter_checked = true;
                 lossy_relayers = pair.record_missing(&missing, true, now);
+                self.trim_queue.insert(destination);
             }
             RouterItem::Message(PeerMessage::Rejected(range)) if is_gateway => {
                 lossy_relayers = pair.record_missing(&[range], false, now);
@@ -572,7 +747,7 @@ impl PublisherState {
                 let id = filter.compute_id();
                 let delay = FILTER_INTERVAL_PER_BYTE * measure_encoding(&filter) as u32;
                 pair.filter_request = Some((router, now + delay));
-                pair.is_filter_stale = false;
+                (pair.is_filter_stale, pair.is_filter_checked) = (false, true);
                 if pair.held.is_some_and(|held| held.filter_id != id) {
                     pair.release_held(now);
                 }
@@ -628,7 +803,9 @@ impl PublisherState {
             let notice = pair.take_periodic_notice(get_min_age, !gateways.is_empty(), now);
             let Some((ranges, is_repeat)) = notice else { continue };
             let attempt = pair.unconfirmed_count;
-            let gateway = attempt.checked_rem(gateways.len()).map(|index| gateways[index]);
+            // All sources start at the same gateway for one destination, which lets that batch.
+            let index = (recipient.0 as usize + attempt).checked_rem(gateways.len());
+            let gateway = index.map(|index| gateways[index]);
             // The first attempt goes to another relayer than the bundles did.
             pair.notice_relayers[1] = (gateway.is_none() || attempt >= MAX_GATEWAY_ONLY_REPEATS)
                 .then(|| self.routers.rotate_relayers(recipient, attempt + 1, now))
@@ -645,6 +822,8 @@ impl PublisherState {
             self.requests.extend(gateways.iter().map(|it| (*it, RouterRequest::ReportProblem)));
         }
         self.modify_pairs(now, |_| {});
+        let positions = self.pairs.values().filter_map(Pair::find_first_needed_position);
+        self.recent_epochs.remove_unneeded(positions.min().unwrap_or(Gap::OPEN_END), now);
         let filter_times = self.pairs.values().filter_map(|pair| pair.get_filter_notice_time(now));
         let times = filter_times.chain(self.tick_time).chain(lacks_relayer.then_some(now));
         self.tick_time = times.min().map(|time| time.max(now + TICK_INTERVAL));

@@ -3,15 +3,16 @@
 //! A bad bundle may be the fault of its source or of its relayer, and the destination cannot tell which.
 //! So each budget belongs to the combination, and neither can use up what the other has elsewhere.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use buttonwood_protocol::{ChainId, Gap, NodeId};
+use buttonwood_protocol::{ChainId, Gap, NodeId, Position};
 use buttonwood_runtime::RateLimiter;
+use foldhash::HashMap;
 use tokio::time::Instant;
 
 use crate::ranges::RangeMap;
-use crate::wire::PeerMessage;
+use crate::wire::{MAX_MESSAGE_RANGES, PeerMessage};
 use crate::{CREDIT_WINDOW, DeliveryOutcome, compute_bundle_credit};
 
 /// Credit is returned once this much has accumulated. The acknowledgements return the rest.
@@ -32,17 +33,30 @@ const SUSPENSION_MEMORY: Duration = Duration::from_secs(5);
 const MIN_INVALID_SOURCES: usize = 3;
 pub(crate) const RELAYER_EXCLUSION: Duration = Duration::from_secs(60);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
+/// A source keeps this many ranges that it has been credited with, to recognize repeats.
+const MAX_CREDITED_RANGES: usize = 16;
+/// Bounds the gap reads that a source's credited exits have earned.
+const MAX_EARNED_GAP_READS: u64 = 8 * MAX_MESSAGE_RANGES as u64;
 
 /// A router, and the chain that it names as the sender.
 pub(super) type Sender = (NodeId, ChainId);
 
-/// A bundle that was passed to the sink.
+/// What the accounting knows of an unverified bundle.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct QueuedBundle {
+pub(super) struct BundleSummary {
     pub sender: Sender,
     pub range: Gap,
-    number: u64,
-    exit_count: usize,
+    pub exit_count: usize,
+    /// The runs of exits with adjoining ranges. With one, its exits cover all of `range`.
+    pub run_count: usize,
+}
+
+type QueueKey = (NodeId, Position, Position, usize);
+
+impl BundleSummary {
+    fn get_queue_key(&self) -> QueueKey {
+        (self.sender.0, self.range.start, self.range.end, self.exit_count)
+    }
 }
 
 pub(super) enum Action {
@@ -54,17 +68,25 @@ pub(super) enum Action {
 
 #[derive(Default)]
 pub(super) struct SubscriberState {
-    /// Only the sources with queued bundles: their credit, and each one's range by its number.
-    queues: BTreeMap<ChainId, (u64, BTreeMap<u64, Gap>)>,
-    last_number: u64,
     /// Only those with recent traffic.
-    accounts: BTreeMap<Sender, Account>,
+    sources: HashMap<ChainId, Source>,
     cleanup_time: Option<Instant>,
     /// The senders of invalid bundles since the last exclusion or the start of the present period.
     invalid_senders: BTreeSet<Sender>,
     invalid_period_end: Option<Instant>,
     exclusion_end: Option<Instant>,
     pub actions: Vec<Action>,
+}
+
+#[derive(Default)]
+struct Source {
+    accounts: Vec<(NodeId, Account)>,
+    /// The bundles that the sink has.
+    queued: BTreeSet<QueueKey>,
+    /// Ranges that are claimed in this sequencer's committed epochs, the last extended one last.
+    credited: Vec<Gap>,
+    /// Each gap that its credited bundles have left pays for reading it.
+    earned_gap_reads: u64,
 }
 
 struct Account {
@@ -80,27 +102,59 @@ struct Account {
     used_at: Instant,
 }
 
+impl Source {
+    fn find_account(&mut self, router: NodeId) -> Option<&mut Account> {
+        self.accounts.iter_mut().find(|(node, _)| *node == router).map(|(_, account)| account)
+    }
+
+    fn add_credited_range(&mut self, mut range: Gap) {
+        if let Some(index) = self.credited.iter().rposition(|it| it.end == range.start) {
+            range.start = self.credited.remove(index).start;
+        } else if self.credited.len() == MAX_CREDITED_RANGES {
+            self.credited.remove(0);
+        }
+        self.credited.push(range);
+    }
+}
+
+/// Joins adjoining bundles, so that a pair without manual exits keeps one range.
+fn append_range(ranges: &mut Vec<Gap>, range: Gap) {
+    match ranges.last_mut() {
+        Some(last) if last.end == range.start => last.end = range.end,
+        _ => ranges.push(range),
+    }
+}
+
 impl SubscriberState {
     /// Returns false while `sender` is suspended. It has to precede the other calls for an item.
-    pub fn admit_sender(&mut self, sender: Sender, window: u64, now: Instant) -> bool {
+    pub fn admit_sender(&mut self, (router, source): Sender, window: u64, now: Instant) -> bool {
         if self.cleanup_time.is_none_or(|time| time <= now) {
             self.cleanup_time = Some(now + CLEANUP_INTERVAL);
-            self.accounts.retain(|_, account| {
-                account.queued_credit > 0
-                    || account.used_at + MAX_SUSPENSION + SUSPENSION_MEMORY > now
-                    || account.waste.get_available(now) < account.window
+            self.sources.retain(|_, source| {
+                source.accounts.retain(|(_, account)| {
+                    account.queued_credit > 0
+                        || account.used_at + MAX_SUSPENSION + SUSPENSION_MEMORY > now
+                        || account.waste.get_available(now) < account.window
+                });
+                !source.accounts.is_empty()
             });
         }
-        let account = self.accounts.entry(sender).or_insert_with(|| Account {
-            window,
-            queued_credit: 0,
-            committed: Vec::new(),
-            committed_credit: 0,
-            waste: RateLimiter::new(WASTE_PER_SECOND, window, now),
-            gap_reads: RateLimiter::new(GAP_READS_PER_SECOND, GAP_READ_BURST, now),
-            suspension: None,
-            used_at: now,
-        });
+        let source = self.sources.entry(source).or_default();
+        if source.find_account(router).is_none() {
+            let account = Account {
+                window,
+                queued_credit: 0,
+                committed: Vec::new(),
+                committed_credit: 0,
+                waste: RateLimiter::new(WASTE_PER_SECOND, window, now),
+                gap_reads: RateLimiter::new(GAP_READS_PER_SECOND, GAP_READ_BURST, now),
+                suspension: None,
+                used_at: now,
+            };
+            source.accounts.reserve_exact(1);
+            source.accounts.push((router, account));
+        }
+        let account = source.find_account(router).expect("it has just been added");
         if std::mem::replace(&mut account.window, window) != window {
             account.waste = RateLimiter::new(WASTE_PER_SECOND, window, now);
         }
@@ -108,64 +162,78 @@ impl SubscriberState {
         account.suspension.is_none_or(|(_, end)| end <= now)
     }
 
-    /// Returns `None` for a bundle beyond the window.
-    pub fn queue_bundle(
-        &mut self,
-        sender: Sender,
-        range: Gap,
-        exit_count: usize,
-        now: Instant,
-    ) -> Option<QueuedBundle> {
-        let credit = compute_bundle_credit(exit_count);
-        let account = self.accounts.get_mut(&sender).expect("the sender was admitted");
-        let source_credit = self.queues.get(&sender.1).map_or(0, |(credit, _)| *credit);
-        if account.queued_credit + credit > account.window
-            || source_credit + credit > 2 * account.window
-        {
-            self.charge_waste(sender, credit, now);
-            return None;
-        }
-        account.queued_credit += credit;
-        self.last_number += 1;
-        let (source_credit, ranges) = self.queues.entry(sender.1).or_default();
-        *source_credit += credit;
-        ranges.insert(self.last_number, range);
-        Some(QueuedBundle { sender, range, number: self.last_number, exit_count })
+    fn get_account(&mut self, (router, source): Sender) -> &mut Account {
+        let account = self.sources.get_mut(&source).and_then(|it| it.find_account(router));
+        account.expect("the sender was admitted")
     }
 
-    pub fn record_outcome(&mut self, bundle: QueuedBundle, outcome: DeliveryOutcome, now: Instant) {
-        let QueuedBundle { sender: sender @ (_, source), range, number, exit_count } = bundle;
+    /// Returns false for a bundle beyond the window, and for a repeat. Neither is verified.
+    pub fn queue_bundle(&mut self, bundle: BundleSummary, now: Instant) -> bool {
+        let BundleSummary { sender, range, exit_count, .. } = bundle;
         let credit = compute_bundle_credit(exit_count);
-        let (source_credit, ranges) = self.queues.get_mut(&source).expect("the bundle is queued");
-        *source_credit -= credit;
-        ranges.remove(&number);
-        if ranges.is_empty() {
-            self.queues.remove(&source);
+        let source = self.sources.get_mut(&sender.1).expect("the sender was admitted");
+        if source.credited.iter().any(|it| it.start <= range.start && range.end <= it.end) {
+            self.return_credit(bundle);
+            self.charge_waste(sender, credit, now);
+            return false;
         }
-        let account = self.accounts.get_mut(&sender).expect("the bundle keeps its account");
-        account.queued_credit -= credit;
+        let source_credit: u64 = source.accounts.iter().map(|(_, it)| it.queued_credit).sum();
+        let account = source.find_account(sender.0).expect("the sender was admitted");
+        let has_capacity = account.queued_credit + credit <= account.window
+            && source_credit + credit <= 2 * account.window;
+        // Another relayer's copy is queued too, because the first may be invalid.
+        let is_queued = has_capacity && source.queued.insert(bundle.get_queue_key());
+        match is_queued {
+            true => self.get_account(sender).queued_credit += credit,
+            false => self.charge_waste(sender, credit, now),
+        }
+        is_queued
+    }
+
+    pub fn record_outcome(
+        &mut self,
+        bundle: BundleSummary,
+        outcome: DeliveryOutcome,
+        now: Instant,
+    ) {
+        let BundleSummary { sender, range, exit_count, run_count } = bundle;
+        let credit = compute_bundle_credit(exit_count);
+        let source = self.sources.get_mut(&sender.1).expect("the bundle keeps its source");
+        source.queued.remove(&bundle.get_queue_key());
+        source.find_account(sender.0).expect("the bundle keeps its account").queued_credit -=
+            credit;
         match outcome {
             DeliveryOutcome::Committed { credited_count } => {
-                account.committed.push(range);
-                account.committed_credit += credit;
-                if account.committed_credit >= MIN_RETURNED_CREDIT {
-                    account.committed_credit = 0;
-                    let ranges = unite_ranges(account.committed.drain(..));
-                    let ranges = ranges.iter().map(|(range, ())| range).collect();
-                    self.actions.push(Action::ReturnCredit(sender, ranges));
+                if (credited_count, run_count) == (exit_count, 1) {
+                    source.add_credited_range(range);
                 }
+                let earned = source.earned_gap_reads + 2 * credited_count.min(run_count) as u64;
+                source.earned_gap_reads = earned.min(MAX_EARNED_GAP_READS);
+                self.return_credit(bundle);
                 let waste =
                     if credited_count == 0 { credit } else { (exit_count - credited_count) as u64 };
                 self.charge_waste(sender, waste, now);
             }
             DeliveryOutcome::Dropped => {
-                self.actions.push(Action::Reject(source, range));
+                self.actions.push(Action::Reject(sender.1, range));
                 self.charge_waste(sender, credit, now);
             }
             DeliveryOutcome::Invalid => {
-                self.actions.push(Action::Reject(source, range));
+                self.actions.push(Action::Reject(sender.1, range));
                 self.record_invalid(sender, now);
             }
+        }
+    }
+
+    fn return_credit(&mut self, BundleSummary { sender, range, exit_count, .. }: BundleSummary) {
+        let account = self.get_account(sender);
+        append_range(&mut account.committed, range);
+        account.committed_credit += compute_bundle_credit(exit_count);
+        if account.committed_credit >= MIN_RETURNED_CREDIT {
+            account.committed_credit = 0;
+            let ranges = unite_ranges(account.committed.drain(..));
+            let ranges = ranges.iter().map(|(range, ())| range).collect();
+            self.actions.push(Action::ReturnCredit(sender, ranges));
         }
     }
 
@@ -191,16 +259,19 @@ impl SubscriberState {
         self.charge_waste(sender, 1 + (message.get_ranges().len() / RANGES_PER_WASTE) as u64, now);
     }
 
-    pub fn charge_waste(&mut self, sender: Sender, waste: u64, now: Instant) {
-        let account = self.accounts.get_mut(&sender).expect("the sender was admitted");
-        if waste > 0 && !account.waste.try_take(waste, now) {
+    fn charge_waste(&mut self, sender: Sender, waste: u64, now: Instant) {
+        if waste == 0 {
+            return;
+        }
+        let account = self.get_account(sender);
+        if !account.waste.try_take(waste, now) {
             account.waste.take_saturating(waste, now);
             self.suspend_sender(sender, now);
         }
     }
 
     fn suspend_sender(&mut self, sender: Sender, now: Instant) {
-        let account = self.accounts.get_mut(&sender).expect("the sender was admitted");
+        let account = self.get_account(sender);
         let duration = match account.suspension {
             Some((_, end)) if now < end => return,
             Some((last, end)) if now < end + SUSPENSION_MEMORY => (2 * last).min(MAX_SUSPENSION),
@@ -211,20 +282,39 @@ impl SubscriberState {
     }
 
     /// Returns how many gaps a notice of `sender` may read. The caller charges what it reads.
-    pub fn get_gap_budget(&self, sender: Sender, now: Instant) -> usize {
-        let account = self.accounts.get(&sender);
-        account.map_or(GAP_READ_BURST, |account| account.gap_reads.get_available(now)) as usize
+    pub fn get_gap_budget(&mut self, (router, source): Sender, now: Instant) -> usize {
+        let Some(source) = self.sources.get_mut(&source) else { return GAP_READ_BURST as usize };
+        let available = source.find_account(router).map(|it| it.gap_reads.get_available(now));
+        let earned = if matches!(router, NodeId::Gateway(_)) { source.earned_gap_reads } else { 0 };
+        (available.unwrap_or(GAP_READ_BURST) + earned) as usize
     }
 
-    pub fn charge_gap_reads(&mut self, sender: Sender, count: usize, now: Instant) {
-        if let Some(account) = self.accounts.get_mut(&sender) {
-            account.gap_reads.take_saturating(count as u64, now);
+    /// Returns how many of `count` the source had not earned. A relayer cannot spend what it has.
+    pub fn charge_gap_reads(
+        &mut self,
+        (router, source): Sender,
+        count: usize,
+        now: Instant,
+    ) -> u64 {
+        let mut unearned = count as u64;
+        let Some(source) = self.sources.get_mut(&source) else { return unearned };
+        if matches!(router, NodeId::Gateway(_)) {
+            let earned = source.earned_gap_reads.min(unearned);
+            (source.earned_gap_reads, unearned) =
+                (source.earned_gap_reads - earned, unearned - earned);
         }
+        if let Some(account) = source.find_account(router) {
+            account.gap_reads.take_saturating(unearned, now);
+        }
+        unearned
     }
 
     pub fn list_queued_ranges(&self, source: ChainId) -> Vec<Gap> {
-        let ranges = self.queues.get(&source).into_iter().flat_map(|(_, ranges)| ranges.values());
-        ranges.copied().collect()
+        let mut ranges = Vec::new();
+        for &(_, start, end, _) in self.sources.get(&source).into_iter().flat_map(|it| &it.queued) {
+            append_range(&mut ranges, Gap { start, end });
+        }
+        ranges
     }
 }
 

@@ -200,27 +200,64 @@ fn source_reports_an_exit_that_is_allowed_while_no_relayer_runs() {
     }
 }
 
-/// The source makes 5,000 gaps a second, which is more than the destination reads for its notices.
+/// Publishes `gap_count` refused exits every 100 ms, each followed by an accepted one.
+fn publish_alternating_exits(cluster: &mut Cluster, gap_count: usize, epoch_count: usize) {
+    let withdrawals = [5, 9].map(|amount| build_withdrawal(DESTINATION, amount)).repeat(gap_count);
+    for _ in 0..epoch_count {
+        cluster.publish_epoch(SOURCE, withdrawals.clone());
+        cluster.run_for_ms(100);
+    }
+}
+
+/// 25,000 gaps a second are more than the notices hold.
 #[test]
 fn lost_bundles_are_repaired_while_accepted_and_refused_exits_alternate() {
-    let withdrawals = [5, 9].map(|amount| build_withdrawal(DESTINATION, amount)).repeat(500);
-    let publish_epochs = |cluster: &mut Cluster, epoch_count| {
-        for _ in 0..epoch_count {
-            cluster.publish_epoch(SOURCE, withdrawals.clone());
-            cluster.run_for_ms(100);
-        }
-    };
-    for lost_epoch_count in [5, 40] {
+    for (gap_count, lost_epoch_count) in [(500, 5), (500, 40), (2_500, 5), (2_500, 10)] {
         let mut cluster = Cluster::new();
         set_minimum(&cluster, 9);
         cluster.start_remaining_nodes();
-        publish_epochs(&mut cluster, 100);
+        publish_alternating_exits(&mut cluster, gap_count, 100);
         cluster.get_chain(DESTINATION).lock_state().is_stalled = true;
-        publish_epochs(&mut cluster, lost_epoch_count);
+        publish_alternating_exits(&mut cluster, gap_count, lost_epoch_count);
         cluster.get_chain(DESTINATION).leader.send_replace(Some(1));
         cluster.run_for_ms(1);
         cluster.get_chain(DESTINATION).lock_state().is_stalled = false;
-        publish_epochs(&mut cluster, 30);
-        cluster.wait_for_credits(DESTINATION, 500 * (130 + lost_epoch_count), Duration::ZERO);
+        publish_alternating_exits(&mut cluster, gap_count, 30);
+        cluster.wait_for_credits(DESTINATION, gap_count * (130 + lost_epoch_count), Duration::ZERO);
+    }
+}
+
+#[test]
+fn acknowledgements_keep_up_with_alternating_exits_at_the_default_quota() {
+    let mut cluster = Cluster::new();
+    set_minimum(&cluster, 9);
+    cluster.start_remaining_nodes();
+    for _ in 0..15 {
+        publish_alternating_exits(&mut cluster, 1_000, 10);
+        assert_eq!(cluster.get_chain(SOURCE).monitor.list_late_pairs(), []);
+    }
+}
+
+#[test]
+fn exits_that_a_destination_has_not_asked_for_never_leave_their_source() {
+    let mut cluster = Cluster::start();
+    let mut credit_count = 0;
+    // The pair is new, then idle, and then has a new source sequencer.
+    for (minimum, leader) in [(3, 0), (5, 0), (7, 1)] {
+        let source = cluster.chains[SOURCE as usize].clone();
+        source.leader.send_if_modified(|it| it.replace(leader) != Some(leader));
+        set_minimum(&cluster, minimum);
+        cluster.run_for_ms(100);
+        let initial_count = source.monitor.count_pushed_exits();
+        let withdrawals = [minimum - 1, minimum].map(|it| build_withdrawal(DESTINATION, it));
+        cluster.publish_epoch(SOURCE, withdrawals.to_vec());
+        cluster.wait_for_credits(DESTINATION, credit_count + 1, Duration::from_millis(100));
+        cluster.run_for_ms(20_000);
+        assert_eq!(source.monitor.count_pushed_exits() - initial_count, 1);
+        set_minimum(&cluster, minimum - 1);
+        credit_count += 2;
+        cluster.wait_for_credits(DESTINATION, credit_count, ROUND);
+        cluster.run_for_ms(60_000);
+        assert_eq!(source.monitor.count_open_pairs(), 0);
     }
 }

@@ -120,7 +120,7 @@ fn check_catch_up(mut cluster: Cluster, timeout: Duration) {
 }
 
 #[test]
-fn relayer_that_forges_requests_takes_only_a_share_of_the_lookups() {
+fn greedy_relayer_takes_no_lookup_from_another() {
     let mut cluster = Cluster::new();
     cluster.get_chain(OTHER_CHAIN).leader.send_replace(None);
     let everything = vec![Gap { start: Position(0), end: Gap::OPEN_END }];
@@ -144,7 +144,7 @@ fn relayer_that_forges_requests_takes_only_a_share_of_the_lookups() {
             }
         }
     });
-    check_catch_up(cluster, DELIVERY_TIMEOUT);
+    check_catch_up(cluster, Duration::from_millis(450));
 }
 
 #[test]

@@ -109,7 +109,7 @@ fn relayer_that_alters_an_exit_is_left_at_once() {
 }
 
 #[test]
-fn relayer_that_repeats_bundles_gets_a_bounded_number_verified_and_is_left() {
+fn relayer_that_repeats_bundles_gets_no_repeat_verified_and_is_left() {
     let (mut cluster, bundle_count) = start_with_lying_relayer(Cluster::new(), |delivery| {
         let copy_count = if delivery.get_body().is_some() { 100 } else { 1 };
         let build_copy =
@@ -121,8 +121,7 @@ fn relayer_that_repeats_bundles_gets_a_bounded_number_verified_and_is_left() {
         cluster.wait_for_credits(DESTINATION, 100 * count, Duration::from_secs(3));
         cluster.run_for_ms(100);
     }
-    let repeat_count = cluster.list_arrivals(SOURCE).len() as u64 - 10_000;
-    assert!((1..2 * CREDIT_WINDOW).contains(&repeat_count), "repeat_count={repeat_count}");
+    assert!(sort(cluster.list_arrivals(SOURCE)).into_iter().eq(0..10_000));
     assert!(bundle_count.take() < 50);
 }
 
@@ -187,10 +186,12 @@ fn flood_of_repeated_bundles_stops_at_the_relayer() {
         cluster.wait_for_credits(DESTINATION, count, Duration::from_millis(40));
         cluster.run_for_ms(300);
     }
-    cluster.get_chain(DESTINATION).lock_state().arrivals.clear();
+    let count_ignored = |it: &Cluster| it.get_chain(DESTINATION).monitor.count_ignored_bundles();
+    let initial_count = count_ignored(&cluster);
     cluster.run_for_ms(60_000);
+    assert_eq!(cluster.list_arrivals(SOURCE), [0]);
     // Of 600,000. Each suspension lasts for 10 s, and at most a window arrives between two.
-    let credit = cluster.list_arrivals(SOURCE).len() as u64 * compute_bundle_credit(1);
+    let credit = (count_ignored(&cluster) - initial_count) * compute_bundle_credit(1);
     assert!(credit <= 6 * CREDIT_WINDOW, "credit={credit}");
 }
 

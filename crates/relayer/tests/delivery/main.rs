@@ -1,5 +1,6 @@
 //! Delivery from sources through relayers to destinations, in the deterministic simulation.
 
+mod backlogs;
 mod cluster;
 mod failures;
 mod floods;

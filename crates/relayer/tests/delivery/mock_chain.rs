@@ -14,6 +14,7 @@ use buttonwood_protocol::{
     Registry, RegistryEntry, VersionedPolicy,
 };
 use tokio::sync::{broadcast, watch};
+use tokio::time::Instant;
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 pub const EPOCH_CHANNEL_CAPACITY: usize = 8;
@@ -40,6 +41,8 @@ pub struct ChainState {
     pub gap_read_count: usize,
     /// By destination, how long a look-up takes.
     pub lookup_durations: BTreeMap<ChainId, Duration>,
+    /// How long a read of the index takes.
+    pub index_duration: Duration,
     /// Every exit that arrived, in order.
     pub arrivals: Vec<(ChainId, Position)>,
     /// The `range_start` of each credited exit, and the height of its credit.
@@ -49,12 +52,14 @@ pub struct ChainState {
     pub is_stalled: bool,
     /// While set, each commit takes one bundle.
     pub is_slow: bool,
+    /// The least time from a bundle's arrival to its commit.
+    pub commit_latency: Duration,
     /// While set, it commits once in 10 s.
     pub has_fixed_cadence: bool,
     pub is_certification_stalled: bool,
     /// This many of the next bundles are dropped.
     pub drop_count: usize,
-    pub queue: VecDeque<(ClaimBundle, Report)>,
+    pub queue: VecDeque<(ClaimBundle, Report, Instant)>,
     pub height: u64,
     certified_height: u64,
     generation: Generation,
@@ -148,9 +153,11 @@ impl MockChain {
             if !state.is_certification_stalled {
                 state.certified_height = state.height;
             }
+            let latency = state.commit_latency;
             while !state.is_stalled
                 && (!state.has_fixed_cadence || tick % 1_000 == 0)
-                && let Some((bundle, report)) = state.queue.pop_front()
+                && let Some((bundle, report, _)) =
+                    state.queue.pop_front_if(|it| it.2.elapsed() >= latency)
             {
                 report(state.commit_bundle(bundle, &context.registry.get(), &self.cache));
                 if state.is_slow {
@@ -231,6 +238,23 @@ impl ExitHistory for Sequencer {
         state.history.iter().find(is_match).cloned()
     }
 
+    async fn find_delivery_ends(&self, gaps: &[(ChainId, Gap)]) -> Vec<Position> {
+        let duration = self.chain.lock_state().index_duration;
+        if !duration.is_zero() {
+            tokio::time::sleep(duration).await;
+        }
+        let history = &self.chain.lock_state().history;
+        Vec::from_iter(gaps.iter().map(|&(destination, gap)| {
+            let find_index = |position| {
+                history.partition_point(|it| it.certificate.header.first_position < position)
+            };
+            let epochs = &history[find_index(gap.start).saturating_sub(1)..find_index(gap.end)];
+            let exits = epochs.iter().flat_map(iterate_deliverable_exits);
+            let exits = exits.filter(|it| it.destination == destination && it.position < gap.end);
+            exits.map(|exit| exit.position.next()).fold(gap.start, Position::max)
+        }))
+    }
+
     async fn list_destinations(&self, start: Position) -> (Position, Vec<ChainId>) {
         let history = &self.chain.lock_state().history;
         let exits = history.iter().flat_map(iterate_deliverable_exits);
@@ -274,6 +298,6 @@ impl ClaimSink for Sequencer {
     fn submit(&self, bundle: ClaimBundle, report: Report) {
         let mut state = self.chain.lock_state();
         state.arrivals.extend(bundle.iterate_exits().map(|exit| (exit.source, exit.position)));
-        state.queue.push_back((bundle, report));
+        state.queue.push_back((bundle, report, Instant::now()));
     }
 }

@@ -61,6 +61,10 @@ impl ExitHistory for Chain {
         Some(self.load_exits(entry).await)
     }
 
+    async fn find_delivery_ends(&self, gaps: &[(ChainId, Gap)]) -> Vec<Position> {
+        gaps.iter().map(|(_, gap)| gap.end).collect()
+    }
+
     async fn list_destinations(&self, _: Position) -> (Position, Vec<ChainId>) {
         let mut answer_mode = self.answer_mode.subscribe();
         drop(answer_mode.wait_for(|mode| *mode != AnswerMode::WithholdExitData).await);

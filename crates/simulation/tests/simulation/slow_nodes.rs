@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use buttonwood_protocol::{GroupId, NodeId};
+use buttonwood_messages::chain::{ContinueTransfers, ReadTransfers};
+use buttonwood_protocol::{ClaimMode, GroupId, Height, NodeId, TransferKind};
 use buttonwood_runtime::simulation::SimulationSettings;
 use buttonwood_simulation::{Cluster, Configuration, Workload};
 use buttonwood_transport::testing::list_replicas;
@@ -102,4 +103,33 @@ fn the_first_answer_counts_when_every_checker_is_slow() {
     let mut cluster = start_with_slow_checkers(Configuration::new(1), 2, 3_000);
     let duration_ms = measure_withdrawal_ms(&mut cluster, LARGE_OUTPUT_COUNT);
     assert!((3_000..3_500).contains(&duration_ms), "{duration_ms} ms");
+}
+
+/// A busy chain seals an epoch every 40 ms, which is as long as each read waits for its two threads.
+#[test]
+fn a_subscriber_reads_archived_epochs_several_times_faster_than_a_slow_host_seals_them() {
+    const EPOCH_COUNT: usize = 160;
+    const OUTPUT_COUNT: usize = 450;
+    let mut cluster = Cluster::start(Configuration::new(1));
+    cluster.run_as_operator("withdrawing", |client| async move {
+        for _ in 0..EPOCH_COUNT {
+            let withdrawal = sign_withdrawal(&client, OUTPUT_COUNT, ClaimMode::Manual);
+            client.submit_operations(vec![withdrawal]).await;
+        }
+    });
+    let sequencer = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+    cluster.simulation.set_blocking_delay_ms(cluster.get_machine(sequencer), 20..=20);
+    let started_at = cluster.simulation.get_elapsed();
+    cluster.run_as_operator("reading the exits", |client| async move {
+        let (mut from_height, mut exit_count) = (Height(1), 0);
+        while exit_count < EPOCH_COUNT * OUTPUT_COUNT {
+            let call = ContinueTransfers(ReadTransfers { kind: TransferKind::Exits, from_height });
+            for epoch in client.retry_call(SOURCE, call).await.unwrap() {
+                (from_height, exit_count) =
+                    (from_height.next(), exit_count + epoch.transfers.len());
+            }
+        }
+    });
+    let duration_ms = (cluster.simulation.get_elapsed() - started_at).as_millis();
+    assert!(duration_ms < 10 * EPOCH_COUNT as u128, "{duration_ms} ms");
 }
