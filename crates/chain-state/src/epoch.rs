@@ -1,6 +1,6 @@
 //! A committed epoch in memory, and the receipts and proofs that are made from it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use buttonwood_delivery::ExitLog;
 use buttonwood_protocol::{
@@ -22,6 +22,8 @@ pub struct Epoch {
     pub batch: LedgerBatch,
     /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
     output_offsets: Vec<usize>,
+    /// The credits' indexes in order of source and position, from the first search on.
+    credit_order: OnceLock<Vec<u32>>,
 }
 
 impl Epoch {
@@ -61,6 +63,7 @@ impl Epoch {
             first_claimed_sequence,
             batch,
             output_offsets,
+            credit_order: OnceLock::new(),
         }
     }
 
@@ -79,6 +82,20 @@ impl Epoch {
     pub fn get_exit_indexes(&self, index: u32) -> &[u32] {
         let outputs = self.output_offsets[index as usize]..self.output_offsets[index as usize + 1];
         &self.batch.exit_indexes[outputs]
+    }
+
+    /// Returns the index of the credit of the exit at `position` of `source`.
+    pub fn find_credit(&self, source: ChainId, position: Position) -> Option<u32> {
+        let credits = &self.executed.credits;
+        let get_key =
+            |index: &u32| (credits[*index as usize].source, credits[*index as usize].position);
+        let order = self.credit_order.get_or_init(|| {
+            let mut order = Vec::from_iter(0..credits.len() as u32);
+            // This sort merges the ascending runs, of which each bundle is one.
+            order.sort_by_key(get_key);
+            order
+        });
+        order.binary_search_by_key(&(source, position), get_key).ok().map(|rank| order[rank])
     }
 
     /// Lists each destination of an automatic exit, with the position of the last one to it.

@@ -81,12 +81,9 @@ impl ChainHandle {
     }
 
     pub async fn call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
-        let mut reply = self.answer_call(request, Instant::now() + CALL_TIMEOUT).await?;
-        reply.split_proofs();
-        Ok(reply)
+        self.answer_call(request, Instant::now() + CALL_TIMEOUT).await
     }
 
-    /// Returns the reply in its form on the wire.
     pub(crate) async fn answer_call(
         &self,
         request: ClientRequest,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use buttonwood_delivery::DeliveryMonitor;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ReplicaStatus};
-use buttonwood_messages::shared_proofs::SharedProofResults;
 use buttonwood_metrics::{Counter, DurationHistogram, LabeledCounter, Scrape, build_label};
 use buttonwood_protocol::Certificate;
 use parking_lot::Mutex;
@@ -66,10 +65,12 @@ impl ChainMetrics {
     pub fn record_reply(&self, reply: &Result<ChainReply, ApiError>) {
         let count_error = |error: &ApiError| self.errors.add_count(error.code.get_name(), 1);
         match reply {
-            Ok(
-                ChainReply::SubmitOperations(results)
-                | ChainReply::SharedProofs(SharedProofResults { other_results: results, .. }),
-            ) => {
+            Ok(ChainReply::SubmitPacked(parts)) => {
+                for range in parts.iter().flat_map(|part| &part.failures) {
+                    self.errors.add_count(range.error.code.get_name(), range.count.into());
+                }
+            }
+            Ok(ChainReply::SubmitOperations(results)) => {
                 results.iter().filter_map(|result| result.as_ref().err()).for_each(count_error);
             }
             Ok(ChainReply::SubmitClaim(results)) => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest, ClientRequest};
+use buttonwood_client::messages::packed::PackedResults;
 use buttonwood_client::protocol::testing::{TOKEN, TestNetwork, derive_key};
 use buttonwood_client::protocol::*;
 use buttonwood_client::{ApiError, Client, ClientSettings, ErrorCode, NetworkStatus};
@@ -38,12 +39,15 @@ impl Backend for StoredReceipts {
         call: ClientRequest,
     ) -> BoxFuture<'_, Result<ChainReply, ApiError>> {
         Box::pin(async move {
-            let ChainRequest::SubmitOperations(call) = call.request else { unreachable!() };
+            let ChainRequest::SubmitPacked(call) = call.request else { unreachable!() };
             tokio::time::sleep(CERTIFICATION_DELAY).await;
             let receipts = &self.receipts[chain.0 as usize];
-            let indexes = call.operations.iter().map(|signed| signed.operation.transfer_id.0[0]);
-            let results = indexes.map(|index| Ok(receipts[usize::from(index)].clone()));
-            Ok(ChainReply::SubmitOperations(results.collect()))
+            let get_receipt = |signed: SignedOperation| {
+                receipts[usize::from(signed.operation.transfer_id.0[0])].clone()
+            };
+            Ok(ChainReply::SubmitPacked(Vec::from_iter(call.parts.iter().map(|part| {
+                PackedResults::from_results(part.decode_operations().map(|it| it.map(get_receipt)))
+            }))))
         })
     }
 

@@ -29,7 +29,9 @@ impl Client {
             while submitter.count_pending() > 0 {
                 let answer = submitter.receive_answer().await;
                 match submitter.finish_attempt(answer).await {
-                    (attempt, Ok(receipt)) => results[attempt.tag] = Some(Ok(receipt)),
+                    (attempt, Ok(receipt)) => {
+                        results[attempt.tag] = Some(Ok(receipt.into_receipt()))
+                    }
                     (attempt, Err(failure)) => {
                         drop(failure_sender.unbounded_send((attempt, failure)))
                     }

@@ -88,9 +88,7 @@ impl Client {
         // What one attempt has settled outlasts the failure of a later one.
         let outcomes = &Mutex::new(vec![None; bundle.exits.len()]);
         let call = self.caller.call(Some(bundle.destination), |server| async move {
-            let request =
-                proto::ClaimRequest { proof: proof.clone(), chain: None, encoded_only: true };
-            let results = server.stub.claim(request).await?.into_owned().results;
+            let results = server.submit_stream.claim(bundle.destination, proof.clone()).await?;
             check_match(results.len() == bundle.exits.len(), "the number of results")?;
             let mut attempt_result = Ok(());
             for (index, (exit, result)) in bundle.iterate_exits().zip(results).enumerate() {

@@ -72,6 +72,7 @@ pub use messages::{ApiError, ErrorCode};
 pub use receipts::ProvenItem;
 pub use retry::{FailedAttempt, RetryPolicy};
 pub use self_signed::fetch_tls_certificate;
+pub use shared_certificate::SharedReceipt;
 #[allow(deprecated, reason = "programs for release 0.1.0 name this type")]
 pub use submitter::Answer;
 pub use submitter::{Submitter, UnverifiedReply};

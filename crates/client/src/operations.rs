@@ -15,11 +15,13 @@ use bytes::Bytes;
 use crate::failure::{Failure, accept_field, check_match, mark_undecided};
 use crate::retry::Retry;
 use crate::server::Server;
-use crate::{Client, Wallet};
+use crate::{Client, SharedReceipt, Wallet};
 
 pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiError> {
     // An oversized message would end the stream that other operations share.
     check_length("outputs", signed.operation.get_outputs().len(), MAX_WITHDRAWAL_OUTPUTS)?;
+    // A gateway forwards the bytes unread, and the chain may be unreachable.
+    signed.operation.validate(signed.operation.chain, u32::MAX)?;
     Ok(encode_field(signed))
 }
 
@@ -42,12 +44,13 @@ impl Client {
         let limits = retry.get_limits();
         let attempt = |server: Arc<Server>| async move {
             let deadline = limits.compute_attempt_deadline();
-            let answer = match server.submit_stream.submit(encoded.clone(), deadline).await {
+            let chain = operation.operation.chain;
+            let answer = match server.submit_stream.submit(chain, encoded.clone(), deadline).await {
                 Ok(receipt) => receipt.verify(operation, &self.verifier, &server).await,
                 Err(failure) => Err(failure),
             };
-            self.verifier.observe_answer(answer.as_ref());
-            answer
+            self.verifier.observe_answer(answer.as_ref().map(SharedReceipt::get_certificate));
+            answer.map(SharedReceipt::into_receipt)
         };
         let result = retry.repeat_attempts(&attempt).await;
         result.inspect_err(|error| self.observe_refusal(operation.operation.transfer_id, error))

@@ -68,7 +68,7 @@ impl Client {
             };
             let status = status.await;
             if let Some(answer) = status.as_ref().map(TransferStatus::get_receipt).transpose() {
-                self.verifier.observe_answer(answer);
+                self.verifier.observe_answer(answer.map(|receipt| &receipt.certificate));
             }
             status
         };

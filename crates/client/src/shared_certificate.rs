@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use buttonwood_api::field::decode_field;
-use buttonwood_messages::chain::MAX_BATCH_OPERATIONS;
+use buttonwood_merkle::log::ProvenLog;
+use buttonwood_messages::packed::ReceiptGroup;
 use buttonwood_protocol::{
-    Certificate, ClaimReceipt, Exit, Hash, OperationInclusion, OperationReceipt, SignedOperation,
+    Certificate, ClaimReceipt, Exit, OperationInclusion, OperationReceipt, SignedOperation,
 };
 use bytes::Bytes;
 
@@ -21,8 +22,16 @@ pub(crate) struct SharedCertificate {
 }
 
 pub(crate) struct UnverifiedReceipt {
-    pub certificate: Arc<SharedCertificate>,
-    pub inclusion: Inclusion,
+    certificate: Arc<SharedCertificate>,
+    inclusion: Inclusion,
+}
+
+/// A verified receipt. If it came with a multiproof, its own proof is derived only on request.
+#[derive(Clone, Debug)]
+pub struct SharedReceipt {
+    /// With `multiproof`, its `proof` is empty.
+    receipt: OperationReceipt,
+    multiproof: Option<Arc<ProvenLog>>,
 }
 
 pub(crate) struct UnverifiedCredit {
@@ -31,10 +40,54 @@ pub(crate) struct UnverifiedCredit {
     pub inclusion: Bytes,
 }
 
-pub(crate) enum Inclusion {
-    Encoded(Bytes),
-    /// Its multiproof has shown it to be in the certificate's header.
-    Proven(OperationInclusion),
+enum Inclusion {
+    Own(Box<OperationInclusion>),
+    /// The multiproof has shown the exit at this index to be in the certificate's header.
+    Shared(Arc<ProvenExits>, usize),
+}
+
+struct ProvenExits {
+    exits: Vec<Exit>,
+    multiproof: Arc<ProvenLog>,
+}
+
+/// Yields the receipts of `group` with their operations' indexes, but none that an invalid multiproof covers.
+pub(crate) fn split_group(group: ReceiptGroup) -> impl Iterator<Item = (u16, UnverifiedReceipt)> {
+    let ReceiptGroup { certificate, shared_indexes, exits, proof, inclusions } = group;
+    let proven = OperationReceipt::fold_multiproof(&certificate.header, &exits, &proof)
+        .filter(|log| log.get_root() == certificate.header.epoch_exit_root)
+        .map(|log| Arc::new(ProvenExits { exits, multiproof: Arc::new(log) }));
+    let shared = shared_indexes.into_iter().enumerate().map_while(move |(exit_index, index)| {
+        let proven = proven.clone().filter(|proven| exit_index < proven.exits.len())?;
+        Some((index, Inclusion::Shared(proven, exit_index)))
+    });
+    let own = inclusions.into_iter().map(|(index, it)| (index, Inclusion::Own(Box::new(it))));
+    let certificate =
+        Arc::new(SharedCertificate { certificate, is_verified: AtomicBool::new(false) });
+    shared.chain(own).map(move |(index, inclusion)| {
+        (index, UnverifiedReceipt { certificate: certificate.clone(), inclusion })
+    })
+}
+
+impl SharedReceipt {
+    pub fn get_certificate(&self) -> &Arc<Certificate> {
+        &self.receipt.certificate
+    }
+
+    /// Returns a withdrawal's exits in output order, and none for another operation.
+    pub fn get_exits(&self) -> &[Exit] {
+        self.receipt.get_exits()
+    }
+
+    pub fn into_receipt(mut self) -> OperationReceipt {
+        let OperationReceipt { certificate, inclusion } = &mut self.receipt;
+        if let (Some(log), OperationInclusion::Exits { exits, proof }) =
+            (self.multiproof, inclusion)
+        {
+            *proof = log.prove_leaf(exits[0].position.0 - certificate.header.first_position.0);
+        }
+        self.receipt
+    }
 }
 
 impl SharedCertificate {
@@ -50,20 +103,6 @@ impl SharedCertificate {
         }
         Ok(())
     }
-
-    /// Returns the inclusion of each exit in a group's `shared_exits`, or none if that is invalid.
-    pub fn split_multiproof(&self, shared_exits: &[u8]) -> Vec<Inclusion> {
-        let decoded = decode_field::<(Vec<Exit>, Vec<Hash>)>("shared_exits", shared_exits).ok();
-        let decoded = decoded.filter(|(exits, _)| exits.len() <= MAX_BATCH_OPERATIONS);
-        let Some((exits, proof)) = decoded else { return Vec::new() };
-        let receipts = OperationReceipt::split_multiproof(&self.certificate, exits, &proof);
-        let mut receipts = receipts.into_iter().flatten().peekable();
-        // The paths are those of one tree, which was computed from all the exits. So they have one root.
-        if !receipts.peek().is_some_and(OperationReceipt::is_in_header) {
-            return Vec::new();
-        }
-        receipts.map(|receipt| Inclusion::Proven(receipt.inclusion)).collect()
-    }
 }
 
 impl UnverifiedReceipt {
@@ -73,18 +112,22 @@ impl UnverifiedReceipt {
         operation: &SignedOperation,
         verifier: &Verifier,
         server: &Server,
-    ) -> Result<OperationReceipt, Failure> {
-        let (inclusion, is_proven) = match self.inclusion {
-            Inclusion::Encoded(bytes) => (accept_field(decode_field("inclusions", &bytes))?, false),
-            Inclusion::Proven(inclusion) => (inclusion, true),
+    ) -> Result<SharedReceipt, Failure> {
+        let (inclusion, multiproof) = match self.inclusion {
+            Inclusion::Own(inclusion) => (*inclusion, None),
+            Inclusion::Shared(proven, index) => {
+                let (exits, proof) = (vec![proven.exits[index]], Vec::new());
+                (OperationInclusion::Exits { exits, proof }, Some(proven.multiproof.clone()))
+            }
         };
         let receipt =
             OperationReceipt { certificate: self.certificate.certificate.clone(), inclusion };
         check_match(
-            receipt.is_for(operation) && (is_proven || receipt.is_in_header()),
+            receipt.is_for(operation) && (multiproof.is_some() || receipt.is_in_header()),
             "the receipt",
         )?;
-        self.certificate.verify(verifier, server).await.map(|()| receipt)
+        self.certificate.verify(verifier, server).await?;
+        Ok(SharedReceipt { receipt, multiproof })
     }
 }
 
@@ -109,7 +152,7 @@ impl UnverifiedCredit {
 #[cfg(test)]
 mod tests {
     use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
-    use buttonwood_protocol::{Amount, Position, encode};
+    use buttonwood_protocol::{Amount, Hash, Position};
 
     use super::*;
 
@@ -119,15 +162,23 @@ mod tests {
         let input = network.build_input(0, Vec::new(), vec![build_withdrawal(1, 1); 21]);
         let (epoch, _) = network.execute_epoch(0, input).unwrap();
         let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
-        let certificate = encode(&Certificate { header: epoch.header, inclusion });
-        let certificate = SharedCertificate::decode(&certificate).unwrap();
+        let certificate = Arc::new(Certificate { header: epoch.header, inclusion });
         let indexes = [0, 1, 6, 13, 20];
         let exits = Vec::from(indexes.map(|index| epoch.exits[index as usize]));
         let proof = epoch.exit_log.prove(&indexes).unwrap();
         let count_proven = |alter: &dyn Fn(&mut Vec<Exit>, &mut Vec<Hash>)| {
             let (mut exits, mut proof) = (exits.clone(), proof.clone());
             alter(&mut exits, &mut proof);
-            certificate.split_multiproof(&encode(&(exits, proof))).len()
+            let (certificate, shared_indexes) =
+                (certificate.clone(), (0..exits.len() as u16).collect());
+            split_group(ReceiptGroup {
+                certificate,
+                shared_indexes,
+                exits,
+                proof,
+                inclusions: Vec::new(),
+            })
+            .count()
         };
         assert_eq!(count_proven(&|_, _| {}), indexes.len());
         for index in 0..exits.len() {

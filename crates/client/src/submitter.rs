@@ -11,12 +11,12 @@ use futures::future::poll_immediate;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 
-use crate::Client;
 use crate::failure::Failure;
 use crate::operations::encode_operation;
 use crate::retry::{add_timeout, report_timeout};
 use crate::server::Server;
-use crate::submit_stream::{Reply, SubmitResult};
+use crate::submit_stream::{Reply, Submission, SubmitResult};
+use crate::{Client, SharedReceipt};
 
 /// An attempt times out later than its policy says by up to a tenth of that time, within these bounds.
 const MIN_TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(1);
@@ -103,7 +103,8 @@ impl<T> Submitter<T> {
     ) {
         let key = self.next_key;
         self.next_key += 1;
-        let server = self.client.caller.select_server(Some(operation.operation.chain));
+        let chain = operation.operation.chain;
+        let server = self.client.caller.select_server(Some(chain));
         let (encoded, reply) =
             (encode_operation(&operation), Reply::Keyed(key, self.sender.clone()));
         let attempt = Attempt { tag, operation, server, started_at, is_timeout_queued: false };
@@ -111,8 +112,8 @@ impl<T> Submitter<T> {
         match encoded {
             Ok(encoded) => {
                 let deadline = add_timeout(started_at, self.attempt_timeout);
-                let queueing =
-                    attempt.get().server.submit_stream.queue_operation(encoded, deadline, reply);
+                let submission = Submission { chain, encoded, deadline, reply };
+                let queueing = attempt.get().server.submit_stream.queue_submission(submission);
                 run_with_timeout(started_at, self.attempt_timeout, queueing).await;
             }
             Err(error) => reply.send(Err(Failure::from_error(error))),
@@ -144,6 +145,15 @@ impl<T> Submitter<T> {
         &self,
         answer: UnverifiedReply<T>,
     ) -> (T, SignedOperation, Result<OperationReceipt, ApiError>) {
+        let (tag, operation, result) = self.verify_shared_answer(answer).await;
+        (tag, operation, result.map(SharedReceipt::into_receipt))
+    }
+
+    /// [`Self::verify_answer`] for a caller that needs few receipts' own proofs.
+    pub async fn verify_shared_answer(
+        &self,
+        answer: UnverifiedReply<T>,
+    ) -> (T, SignedOperation, Result<SharedReceipt, ApiError>) {
         let (Attempt { tag, operation, .. }, result) = self.finish_attempt(answer).await;
         (tag, operation, result.map_err(|failure| failure.error))
     }
@@ -151,14 +161,14 @@ impl<T> Submitter<T> {
     pub(crate) async fn finish_attempt(
         &self,
         UnverifiedReply { attempt, result }: UnverifiedReply<T>,
-    ) -> (Attempt<T>, Result<OperationReceipt, Failure>) {
+    ) -> (Attempt<T>, Result<SharedReceipt, Failure>) {
         let (Attempt { operation, server, started_at, .. }, limit) =
             (&attempt, self.attempt_timeout);
         // A certificate that fails verification costs a fetch of the registry, and those are spaced.
         let verification = async { result?.verify(operation, &self.client.verifier, server).await };
         let result = run_with_timeout(*started_at, limit, verification).await;
         let result = result.unwrap_or_else(|| Err(report_timeout(server, limit)));
-        self.client.verifier.observe_answer(result.as_ref());
+        self.client.verifier.observe_answer(result.as_ref().map(SharedReceipt::get_certificate));
         let (caller, chain) = (&self.client.caller, Some(operation.operation.chain));
         if let Err(failure) = &result {
             self.client.observe_refusal(operation.operation.transfer_id, &failure.error);
@@ -188,8 +198,8 @@ impl<T> Submitter<T> {
 #[cfg(test)]
 mod tests {
     use buttonwood_api::NetworkInfo;
-    use buttonwood_protocol::testing::{TestNetwork, derive_key};
-    use buttonwood_protocol::{Action, Amount, ChainId, Operation, Position, TransferId};
+    use buttonwood_protocol::testing::{TOKEN, TestNetwork, derive_key};
+    use buttonwood_protocol::{Action, Address, Amount, ChainId, Operation, Position, TransferId};
 
     use super::*;
     use crate::retry::Caller;
@@ -210,7 +220,9 @@ mod tests {
             policies: Arc::default(),
             signing_times: Arc::default(),
         };
-        let (transfer_id, action) = (TransferId([1; 16]), Action::Withdraw { outputs: vec![] });
+        let action =
+            Action::Transfer { recipient: Address([2; 20]), token: TOKEN, amount: Amount(1) };
+        let transfer_id = TransferId([1; 16]);
         let operation =
             Operation { chain: ChainId(0), transfer_id, valid_until_ms: 0, action, guard: None };
         let signed = operation.sign(client.get_network_id(), &derive_key("wallet", 0));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use buttonwood_api::{NetworkInfo, proto};
 use buttonwood_messages::ErrorCode;
-use buttonwood_protocol::{CheckpointCache, Genesis, NetworkId, OperationReceipt, Registry};
+use buttonwood_protocol::{Certificate, CheckpointCache, Genesis, NetworkId, Registry};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -90,10 +90,10 @@ impl Verifier {
 
     /// Discards the clock reading if `answer` suggests that checkpoint time has stepped forward, or
     /// that this machine was suspended.
-    pub fn observe_answer(&self, answer: Result<&OperationReceipt, &Failure>) {
+    pub fn observe_answer(&self, answer: Result<&Arc<Certificate>, &Failure>) {
         self.clock.lock().take_if(|reading| match answer {
-            Ok(receipt) => {
-                let time_ms = receipt.certificate.inclusion.get_checkpoint().time_ms;
+            Ok(certificate) => {
+                let time_ms = certificate.inclusion.get_checkpoint().time_ms;
                 reading.estimate_time_ms(MAX_CLOCK_LAG) < time_ms
             }
             Err(failure) => failure.error.code == ErrorCode::Expired,

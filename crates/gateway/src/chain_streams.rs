@@ -9,11 +9,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use buttonwood_messages::call_batch::{MAX_BATCH_CALLS, check_deadline};
-use buttonwood_messages::chain::{
-    ChainReply, ChainRequest, ClientId, ClientRequest, SubmitOperations,
-};
+use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, ClientRequest};
+use buttonwood_messages::packed::{PackedOperations, SubmitPacked};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, SignedOperation, measure_encoding};
+use buttonwood_protocol::{ChainId, measure_encoding};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -104,7 +103,7 @@ impl Lane {
     pub fn from_request(request: &ChainRequest) -> Option<Self> {
         use ChainRequest::*;
         match request {
-            SubmitOperations(_) | SubmitClaim(_) => Some(Self::Writes),
+            SubmitPacked(_) | SubmitClaim(_) => Some(Self::Writes),
             WaitForCredits(_) => Some(Self::Waits),
             ReadEpochs(_) | ReadTransfers(_) | ContinueTransfers(_) | GetGenesisChunk(_) => None,
             GetReplicaStatus(_) | SetClaimPolicy(_) => None,
@@ -122,7 +121,7 @@ impl Lane {
 }
 
 impl QueuedCall {
-    /// Appends the operations of `other`, so that they share a job and a multiproof at the chain. Returns
+    /// Appends the operations of `other`, so that they share a job at the chain. Returns
     /// `other` if they would exceed one job.
     fn merge_submission(&mut self, mut other: Self) -> Option<Self> {
         match (
@@ -132,13 +131,13 @@ impl QueuedCall {
             other.recipient,
         ) {
             (
-                ChainRequest::SubmitOperations(call),
+                ChainRequest::SubmitPacked(call),
                 Recipient::Submitters(submitters),
-                ChainRequest::SubmitOperations(later_call),
+                ChainRequest::SubmitPacked(later_call),
                 Recipient::Submitters(later_submitters),
             ) if submitters.can_append(&later_submitters) => {
-                call.operations.append(&mut later_call.operations);
-                submitters.append_submitters(later_submitters);
+                let later_parts = std::mem::take(&mut later_call.parts);
+                submitters.append_submitters(&mut call.parts, (later_submitters, later_parts));
                 // A deadline only saves work: after its retriable error, an operation may execute anyway.
                 self.deadline = self.deadline.max(other.deadline);
                 None
@@ -303,15 +302,15 @@ impl ChainStreams {
         reply.await.unwrap_or_else(|_| Err(report_stop()))
     }
 
-    /// Sends `operations` in one call, so that the chain executes them in order.
+    /// Sends `parts` in one call, so that the chain executes them in order.
     pub fn submit_operations(
         &self,
         submitters: Submitters,
-        operations: Vec<SignedOperation>,
+        parts: Vec<PackedOperations>,
         deadline: Instant,
     ) {
         let (client, chain) = submitters.get_pair();
-        let call = ClientRequest { client, request: SubmitOperations { operations }.into() };
+        let call = ClientRequest { client, request: SubmitPacked { parts }.into() };
         let recipient = Recipient::Submitters(submitters);
         self.queue_call((chain, Lane::Writes), QueuedCall { call, deadline, recipient });
     }

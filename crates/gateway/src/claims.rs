@@ -28,6 +28,17 @@ const FAILED_PROOF_HOLD_DURATION: Duration = Duration::from_secs(1);
 /// for its certificate. So a window passes at least 2,048 claims a second.
 const MAX_WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
 
+pub(crate) struct AdmittedClaim {
+    bundle: ClaimBundle,
+    pub permit: Arc<Permit>,
+    detail: Detail,
+}
+
+/// The response to one claim among several, if a call of its own would have failed with `error`.
+pub(crate) fn build_claim_failure(error: proto::Error) -> proto::ClaimResponse {
+    proto::ClaimResponse { error: error.into(), ..Default::default() }
+}
+
 async fn hold_permits(_permits: impl Send, duration: Duration) {
     tokio::time::sleep(duration).await;
 }
@@ -74,13 +85,33 @@ impl Gateway {
         client: ClientId,
         request: proto::ClaimRequest,
     ) -> CallResult<proto::ClaimResponse> {
+        self.run_claim(self.admit_claim(client, request)?).await
+    }
+
+    pub fn admit_claim(
+        &self,
+        client: ClientId,
+        request: proto::ClaimRequest,
+    ) -> Result<AdmittedClaim, ApiError> {
         let bundle = parse_bundle(&request)?;
-        let (chain, exit_count) = (bundle.destination, bundle.exits.len());
         let extra_bytes = request.proof.len().saturating_sub(SMALL_PROOF_BYTES);
-        let item_count = exit_count.max(extra_bytes / PROOF_BYTES_PER_ITEM);
-        let permit = Arc::new(self.admission.try_acquire(client, chain, item_count)?);
+        let item_count = bundle.exits.len().max(extra_bytes / PROOF_BYTES_PER_ITEM);
+        let permit =
+            Arc::new(self.admission.try_acquire(client, bundle.destination, item_count)?);
+        Ok(AdmittedClaim {
+            bundle,
+            permit,
+            detail: Detail::from_encoded_only(request.encoded_only),
+        })
+    }
+
+    pub async fn run_claim(
+        &self,
+        AdmittedClaim { bundle, permit, detail }: AdmittedClaim,
+    ) -> CallResult<proto::ClaimResponse> {
+        let (chain, exit_count) = (bundle.destination, bundle.exits.len());
         // A task of its own, so that cancelling the call does not release the permit.
-        let hold_task = (item_count > exit_count)
+        let hold_task = (permit.item_count > exit_count)
             .then(|| tokio::spawn(hold_permits(permit.clone(), FAILED_PROOF_HOLD_DURATION)));
         let results = self.forward_claim(&permit, bundle).await?;
         if let Some(task) = hold_task {
@@ -89,7 +120,6 @@ impl Gateway {
         if results.len() != exit_count {
             return Err(refuse_reply(chain));
         }
-        let detail = Detail::from_encoded_only(request.encoded_only);
         let results = results.into_iter().map(|result| match result {
             Ok(receipt) => proto::ClaimResult {
                 receipt: proto::ClaimReceipt::new(&receipt, detail).into(),
@@ -133,10 +163,7 @@ impl Gateway {
     ) -> CallResult<proto::ClaimBatchResponse> {
         check_length("claims", request.claims.len(), MAX_REQUEST_CLAIMS)?;
         let claims = request.claims.into_iter().map(|claim| async move {
-            self.claim(client, claim).await.unwrap_or_else(|error| proto::ClaimResponse {
-                error: error.into(),
-                ..Default::default()
-            })
+            self.claim(client, claim).await.unwrap_or_else(build_claim_failure)
         });
         Ok(proto::ClaimBatchResponse { claims: futures::future::join_all(claims).await })
     }

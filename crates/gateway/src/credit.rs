@@ -43,8 +43,8 @@ impl CallOutcome {
     pub fn from_reply(reply: &Result<ChainReply, ApiError>) -> Self {
         // A call that is refused midway has that error for its remaining operations.
         let error = match reply {
-            Ok(ChainReply::SubmitOperations(results)) => {
-                results.last().and_then(|it| it.as_ref().err())
+            Ok(ChainReply::SubmitPacked(parts)) => {
+                parts.last().and_then(|part| part.failures.last()).map(|range| &range.error)
             }
             reply => reply.as_ref().err(),
         };
@@ -113,6 +113,7 @@ impl Credits {
 #[cfg(test)]
 mod tests {
     use buttonwood_messages::ErrorCode;
+    use buttonwood_messages::packed::PackedResults;
 
     use super::*;
 
@@ -164,7 +165,7 @@ mod tests {
         let replies = [
             Err(own_limit),
             Err(full_queue.clone()),
-            Ok(ChainReply::SubmitOperations(vec![Err(full_queue)])),
+            Ok(ChainReply::SubmitPacked(vec![PackedResults::from_results([Err(full_queue)])])),
         ];
         let is_overloaded =
             |reply| matches!(CallOutcome::from_reply(&reply), CallOutcome::Overloaded(_));

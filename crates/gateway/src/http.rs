@@ -24,7 +24,8 @@ use crate::clients::{Client, Peer, Reservation, UploadCharge};
 use crate::response_body::ResponseBody;
 use crate::{ApiServer, explorer};
 
-const SUBMIT_STREAM_PATH: &str = "/buttonwood.v1.Buttonwood/SubmitStream";
+const SUBMIT_STREAM_PATHS: [&str; 2] =
+    ["/buttonwood.v1.Buttonwood/SubmitStream", "/buttonwood.v1.Buttonwood/SubmitPacked"];
 const SUBSCRIPTION_METHODS: [&str; 2] = ["/SubscribeExits", "/SubscribeCredits"];
 /// Their responses have the genesis, from which a client reports another network itself.
 const GENESIS_METHODS: [&str; 2] = ["/GetNetworkInfo", "/GetTlsCertificate"];
@@ -117,7 +118,7 @@ async fn call_rpc(
         }
     };
     let (rpc, mut charge) = (server.rpc.clone(), UploadCharge::new(client.clone()));
-    if request.uri().path() == SUBMIT_STREAM_PATH {
+    if SUBMIT_STREAM_PATHS.contains(&request.uri().path()) {
         let mut buffer = reservation.open_message_buffer().inspect_err(count_refusal)?;
         let charge_frame = move |frame: Result<Frame<Bytes>, hyper::Error>| {
             let frame = frame.map_err(io::Error::other)?;

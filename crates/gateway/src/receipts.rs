@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use buttonwood_api::field::encode_field;
 use buttonwood_api::{Detail, proto};
+use buttonwood_messages::packed::ReceiptGroup;
 use buttonwood_protocol::OperationReceipt;
 
 use crate::gateway::CallResult;
+use crate::response_stream::BatchResponse;
 
 /// The proofs of fewer receipts overlap little.
 const MIN_SHARING_RECEIPTS: usize = 16;
@@ -57,42 +59,36 @@ pub(crate) fn build_response(
     response
 }
 
-/// `receipts` are at least one, and share a certificate.
+/// `receipts` are 1 to `MAX_BATCH_OPERATIONS`, and share a certificate.
 fn build_group(receipts: &[(u64, OperationReceipt)], shares_proofs: bool) -> proto::ReceiptGroup {
-    let certificate = &receipts[0].1.certificate;
-    let mut group =
-        proto::ReceiptGroup { certificate: encode_field(certificate), ..Default::default() };
-    let is_shareable = |receipt: &OperationReceipt| {
-        shares_proofs && receipts.len() >= MIN_SHARING_RECEIPTS && receipt.get_exits().len() == 1
-    };
-    let (mut shared, mut single): (Vec<_>, Vec<_>) =
-        receipts.iter().partition(|(_, receipt)| is_shareable(receipt));
-    shared.sort_by_cached_key(|(_, receipt)| receipt.get_exits()[0].position);
-    match OperationReceipt::merge_proofs(&certificate.header, shared.iter().map(|it| &it.1)) {
-        Some(merged) => {
-            group.shared_ids = shared.iter().map(|(id, _)| *id).collect();
-            group.shared_exits = encode_field(&merged);
-        }
-        // There are none, an operation is repeated, or the chain has sent a malformed proof.
-        None => single.extend(shared),
+    let shares_proofs = shares_proofs && receipts.len() >= MIN_SHARING_RECEIPTS;
+    let indexed = Vec::from_iter((0..).zip(receipts.iter().map(|(_, receipt)| receipt)));
+    let group = ReceiptGroup::from_receipts(&indexed, shares_proofs);
+    let get_id = |index: &u16| receipts[usize::from(*index)].0;
+    let has_shared_exits = !group.exits.is_empty();
+    proto::ReceiptGroup {
+        certificate: encode_field(&group.certificate),
+        ids: group.inclusions.iter().map(|(index, _)| get_id(index)).collect(),
+        inclusions: group.inclusions.iter().map(|(_, inclusion)| encode_field(inclusion)).collect(),
+        shared_ids: group.shared_indexes.iter().map(get_id).collect(),
+        shared_exits: match has_shared_exits {
+            true => encode_field(&(group.exits, group.proof)),
+            false => Default::default(),
+        },
     }
-    (group.ids, group.inclusions) =
-        single.into_iter().map(|(id, receipt)| (*id, encode_field(&receipt.inclusion))).unzip();
-    group
 }
 
-pub(crate) fn count_results(response: &proto::SubmitBatchResponse) -> usize {
-    let groups = response.receipt_groups.iter();
-    response.results.len()
-        + groups.map(|group| group.ids.len() + group.shared_ids.len()).sum::<usize>()
-}
+impl BatchResponse for proto::SubmitBatchResponse {
+    fn measure_weight(&self) -> usize {
+        let groups = self.receipt_groups.iter();
+        self.results.len()
+            + groups.map(|group| group.ids.len() + group.shared_ids.len()).sum::<usize>()
+    }
 
-pub(crate) fn append_response(
-    response: &mut proto::SubmitBatchResponse,
-    other: proto::SubmitBatchResponse,
-) {
-    response.results.extend(other.results);
-    response.receipt_groups.extend(other.receipt_groups);
+    fn append_response(&mut self, other: Self) {
+        self.results.extend(other.results);
+        self.receipt_groups.extend(other.receipt_groups);
+    }
 }
 
 #[cfg(test)]

@@ -110,6 +110,24 @@ macro_rules! forward_subscriptions {
     )*};
 }
 
+macro_rules! forward_streams {
+    ($($method:ident($request:ident) -> $response:ident;)*) => {$(
+        async fn $method(
+            &self,
+            context: RequestContext,
+            requests: InboundStream<proto::$request>,
+        ) -> ServiceResult<ServiceStream<proto::$response>> {
+            let requests = requests.map(|request| {
+                request
+                    .map(|request| request.to_owned_message())
+                    .map_err(|error| convert_connect_error(&error))
+            });
+            let responses = self.0.clone().$method(get_client(&context).id, requests);
+            Ok(Response::stream(responses.map_err(to_connect_error)))
+        }
+    )*};
+}
+
 #[allow(refining_impl_trait, reason = "the handlers return concrete messages")]
 impl proto::Buttonwood for ApiService {
     forward_unary_calls! {
@@ -169,6 +187,11 @@ impl proto::Buttonwood for ApiService {
         subscribe_credits = Credits;
     }
 
+    forward_streams! {
+        submit_stream(SubmitBatchRequest) -> SubmitBatchResponse;
+        submit_packed(PackedRequest) -> PackedResponse;
+    }
+
     async fn wait_for_credits(
         &self,
         context: RequestContext,
@@ -178,19 +201,5 @@ impl proto::Buttonwood for ApiService {
         let deadlines = Deadlines::new(request.timeout_ms, context.time_remaining());
         let responses = self.0.clone().wait_for_credits(client, request, deadlines);
         Ok(Response::stream(responses.map_err(to_connect_error)?.map(Ok)))
-    }
-
-    async fn submit_stream(
-        &self,
-        context: RequestContext,
-        requests: InboundStream<proto::SubmitBatchRequest>,
-    ) -> ServiceResult<ServiceStream<proto::SubmitBatchResponse>> {
-        let requests = requests.map(|request| {
-            request
-                .map(|request| request.to_owned_message())
-                .map_err(|error| convert_connect_error(&error))
-        });
-        let responses = self.0.clone().submit_stream(get_client(&context).id, requests);
-        Ok(Response::stream(responses.map_err(to_connect_error)))
     }
 }

@@ -1,44 +1,36 @@
 //! The requests whose operations share one call to a chain, and how each gets its results.
 
 use std::iter::repeat;
+use std::sync::Arc;
 
 use buttonwood_api::proto;
-use buttonwood_messages::chain::{ChainReply, ClientId, SubmitOperations, is_within_batch_limits};
+use buttonwood_messages::chain::{ChainReply, ClientId, is_within_batch_limits};
+use buttonwood_messages::packed::{FailedRange, PackedOperations, PackedResults, SubmitPacked};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, OperationReceipt};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::admission::Permit;
 use crate::credit::CallOutcome;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
+use crate::packed_stream::build_packed_failure;
 use crate::receipts::{ReceiptFormat, build_response};
+use crate::response_stream::{AdmittedResults, ResultSender};
 
-/// Its queue is bounded by the permits in it.
-pub(crate) type ResultSender = mpsc::UnboundedSender<SubmissionResults>;
-
-/// Admitted operations that wait for their results.
+/// Admitted operations that wait for their results: one part of a call.
 pub(crate) struct Submitter {
     pub target: ResultTarget,
-    /// It is held until the results are read, which bounds what a slow reader leaves behind.
     pub permit: Permit,
 }
 
+/// `ids` has one for each operation.
 pub(crate) enum ResultTarget {
     Single(oneshot::Sender<(CallResult<OperationReceipt>, Permit)>),
-    /// Has one id for each operation.
-    Batch {
-        ids: Vec<u64>,
-        format: ReceiptFormat,
-        sender: ResultSender,
-    },
+    Batch { ids: Vec<u64>, format: ReceiptFormat, sender: ResultSender<proto::SubmitBatchResponse> },
+    Packed { ids: Vec<u64>, sender: ResultSender<proto::PackedResponse> },
 }
 
-pub(crate) struct SubmissionResults {
-    pub response: proto::SubmitBatchResponse,
-    pub permit: Permit,
-}
-
-/// At least one submitter, all of one client and chain, in the order of their operations.
+/// At least one submitter, all of one client and chain, in the order of their call's parts.
 pub(crate) struct Submitters {
     submitters: Vec<Submitter>,
     operation_count: usize,
@@ -55,8 +47,94 @@ fn mark_undecided(mut error: proto::Error) -> proto::Error {
     error
 }
 
+impl ResultTarget {
+    fn count_operations(&self) -> usize {
+        match self {
+            Self::Single(_) => 1,
+            Self::Batch { ids, .. } | Self::Packed { ids, .. } => ids.len(),
+        }
+    }
+
+    /// Takes over the ids of `later`, if its results go to the same stream in the same form.
+    fn try_append_ids(&mut self, later: &mut Self) -> bool {
+        match (self, later) {
+            (
+                Self::Batch { ids, format, sender },
+                Self::Batch { ids: later_ids, format: later_format, sender: later_sender },
+            ) if sender.same_channel(later_sender) && format == later_format => {
+                ids.append(later_ids)
+            }
+            (
+                Self::Packed { ids, sender },
+                Self::Packed { ids: later_ids, sender: later_sender },
+            ) if sender.same_channel(later_sender) => ids.append(later_ids),
+            _ => return false,
+        }
+        true
+    }
+
+    fn has_same_stream(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Batch { sender, .. }, Self::Batch { sender: other, .. }) => {
+                sender.same_channel(other)
+            }
+            (Self::Packed { sender, .. }, Self::Packed { sender: other, .. }) => {
+                sender.same_channel(other)
+            }
+            _ => false,
+        }
+    }
+}
+
+fn send_packed(
+    sender: ResultSender<proto::PackedResponse>,
+    results: proto::PackedResults,
+    permit: Permit,
+) {
+    let response = proto::PackedResponse { results: vec![results], claims: Vec::new() };
+    sender.send(AdmittedResults { response, permit: Arc::new(permit) }).ok();
+}
+
 impl Submitter {
-    fn send_results(self, mut results: impl Iterator<Item = CallResult<OperationReceipt>>) {
+    fn send_error(self, error: proto::Error) {
+        match self.target {
+            ResultTarget::Packed { ids, sender } => {
+                send_packed(sender, build_packed_failure(ids, error), self.permit)
+            }
+            _ => self.send_decoded(repeat(Err(error))),
+        }
+    }
+
+    fn send_results(self, gateway: &Gateway, results: PackedResults) {
+        let (chain, operation_count) = (self.permit.chain, self.target.count_operations());
+        let describe_error = |error| gateway.describe_error(chain, error);
+        match self.target {
+            _ if !results.has_valid_failures(operation_count) => {
+                self.send_error(refuse_reply(chain))
+            }
+            ResultTarget::Packed { ids, sender } => {
+                let convert_failure =
+                    |FailedRange { first_index, count, error }| proto::PackedFailure {
+                        first_index: first_index.into(),
+                        count: count.into(),
+                        // A batch may name another chain than its operations.
+                        error: mark_undecided(describe_error(error)).into(),
+                    };
+                let failures = results.failures.into_iter().map(convert_failure).collect();
+                let results =
+                    proto::PackedResults { ids, receipts: results.receipts.into(), failures };
+                send_packed(sender, results, self.permit);
+            }
+            _ => match results.into_results(operation_count) {
+                Some(results) => {
+                    self.send_decoded(results.into_iter().map(|it| it.map_err(describe_error)))
+                }
+                None => self.send_error(refuse_reply(chain)),
+            },
+        }
+    }
+
+    fn send_decoded(self, mut results: impl Iterator<Item = CallResult<OperationReceipt>>) {
         match self.target {
             ResultTarget::Single(sender) => {
                 let result = results.next().expect("each operation has a result");
@@ -64,15 +142,17 @@ impl Submitter {
             }
             ResultTarget::Batch { ids, format, sender } => {
                 let response = build_response(ids.into_iter().zip(results), format);
-                sender.send(SubmissionResults { response, permit: self.permit }).ok();
+                sender.send(AdmittedResults { response, permit: Arc::new(self.permit) }).ok();
             }
+            ResultTarget::Packed { .. } => unreachable!("packed results are never decoded"),
         }
     }
 }
 
 impl Submitters {
-    pub fn new(submitters: Vec<Submitter>, operation_count: usize) -> Self {
+    pub fn new(submitters: Vec<Submitter>) -> Self {
         let item_count = submitters.iter().map(|submitter| submitter.permit.item_count).sum();
+        let operation_count = submitters.iter().map(|it| it.target.count_operations()).sum();
         Self { submitters, operation_count, item_count }
     }
 
@@ -89,43 +169,45 @@ impl Submitters {
         )
     }
 
-    /// Consecutive submissions of one stream share a response, and so its certificates.
-    pub fn append_submitters(&mut self, other: Self) {
-        self.operation_count += other.operation_count;
-        self.item_count += other.item_count;
-        for submitter in other.submitters {
-            let last = self.submitters.last_mut().expect("there is at least one");
-            match (&mut last.target, submitter.target) {
-                (
-                    ResultTarget::Batch { ids, format, sender },
-                    ResultTarget::Batch { ids: new_ids, format: new_format, sender: new_sender },
-                ) if sender.same_channel(&new_sender) && *format == new_format => {
-                    ids.extend(new_ids);
-                    last.permit.merge_permit(submitter.permit);
-                }
-                (_, target) => self.submitters.push(Submitter { target, ..submitter }),
+    /// Adds `later`, with its `later_parts`, to these submitters and their `parts`. A stream's submissions
+    /// stay in order, and share a part, and so its certificates and multiproofs.
+    pub fn append_submitters(
+        &mut self,
+        parts: &mut Vec<PackedOperations>,
+        (later, later_parts): (Self, Vec<PackedOperations>),
+    ) {
+        self.operation_count += later.operation_count;
+        self.item_count += later.item_count;
+        for (mut submitter, part) in later.submitters.into_iter().zip(later_parts) {
+            let has_same_stream =
+                |earlier: &Submitter| earlier.target.has_same_stream(&submitter.target);
+            if let Some(index) = self.submitters.iter().rposition(has_same_stream)
+                && self.submitters[index].target.try_append_ids(&mut submitter.target)
+            {
+                self.submitters[index].permit.merge_permit(submitter.permit);
+                parts[index].bytes.extend_from_slice(&part.bytes);
+            } else {
+                self.submitters.push(submitter);
+                parts.push(part);
             }
         }
     }
 
     pub fn send_error(self, error: proto::Error) {
-        for submitter in self.submitters {
-            submitter.send_results(repeat(Err(error.clone())));
-        }
+        self.submitters.into_iter().for_each(|submitter| submitter.send_error(error.clone()));
     }
 
     pub fn send_results(self, gateway: &Gateway, reply: Result<ChainReply, ApiError>) {
         let pair @ (_, chain) = self.get_pair();
         gateway.credits.return_items(pair, self.item_count, CallOutcome::from_reply(&reply));
-        let reply = match gateway.accept_reply::<SubmitOperations>(chain, reply) {
-            Ok(results) if results.len() != self.operation_count => Err(refuse_reply(chain)),
-            reply => reply.map_err(mark_undecided),
-        };
-        let describe_error = |error| gateway.describe_error(chain, error);
-        let mut results = match reply {
-            Ok(results) => results.into_iter().map(|result| result.map_err(describe_error)),
-            Err(error) => return self.send_error(error),
-        };
-        self.submitters.into_iter().for_each(|submitter| submitter.send_results(&mut results));
+        match gateway.accept_reply::<SubmitPacked>(chain, reply) {
+            Ok(parts) if parts.len() == self.submitters.len() => {
+                let submitters = self.submitters.into_iter().zip(parts);
+                submitters
+                    .for_each(|(submitter, results)| submitter.send_results(gateway, results));
+            }
+            Ok(_) => self.send_error(refuse_reply(chain)),
+            Err(error) => self.send_error(mark_undecided(error)),
+        }
     }
 }

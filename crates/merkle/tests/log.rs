@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use buttonwood_merkle::Hash;
 use buttonwood_merkle::log::{
-    Frontier, GroupedLog, MerkleLog, PartialLog, ProofError, compute_root, compute_root_from_proof,
-    compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees, merge_proofs,
-    split_multiproof,
+    Frontier, GroupedLog, MerkleLog, PartialLog, ProofError, ProvenLog, compute_root,
+    compute_root_from_proof, compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees,
+    merge_proofs,
 };
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use proptest::prelude::*;
@@ -120,13 +120,20 @@ proptest! {
     fn split_and_rejoined_proofs_equal_direct_ones((size, indexes) in generate_indexes()) {
         let leaves = build_leaves(size);
         let log = MerkleLog::new(leaves.clone());
-        let (proven, proof) = (pair_with_leaves(&indexes, &leaves), log.prove(&indexes).unwrap());
+        let proof = log.prove(&indexes).unwrap();
+        let proven = Vec::from_iter(indexes.iter().map(|index| leaves[*index as usize]));
+        let fold_proof = |proof: &[Hash]| ProvenLog::new(size, indexes.clone(), proven.clone(), proof);
         let paths = Vec::from_iter(indexes.iter().map(|index| log.prove(&[*index]).unwrap()));
-        prop_assert_eq!(&split_multiproof(size, &proven, &proof).unwrap(), &paths);
+        let folded = fold_proof(&proof).unwrap();
+        prop_assert_eq!(folded.get_root(), log.get_root());
+        prop_assert_eq!(&Vec::from_iter(indexes.iter().map(|index| folded.prove_leaf(*index))), &paths);
         let indexed = Vec::from_iter(indexes.iter().copied().zip(paths.iter().map(Vec::as_slice)));
         prop_assert_eq!(&merge_proofs(size, &indexed).unwrap(), &proof);
         let extended = [&proof[..], &[leaves[0]]].concat();
-        prop_assert_eq!(split_multiproof(size, &proven, &extended), Err(ProofError::UnusedHashes { count: 1 }));
+        prop_assert_eq!(fold_proof(&extended).err(), Some(ProofError::UnusedHashes { count: 1 }));
+        if let Some((_, shortened)) = proof.split_last() {
+            prop_assert_eq!(fold_proof(shortened).err(), Some(ProofError::MissingHash));
+        }
     }
 
     #[test]

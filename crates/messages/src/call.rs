@@ -9,11 +9,9 @@ pub trait Call<Request, Reply>: Into<Request> + Send {
 }
 
 /// Defines a service's request and reply enums, with one variant and one [`Call`] for each type.
-/// The reply may have one more variant, which the method `$normalize` replaces after decoding.
 macro_rules! define_calls {
     (
-        $request:ident, $reply:ident
-        $((decoded by $normalize:ident from $wire_variant:ident($wire_form:ty)))?:
+        $request:ident, $reply:ident:
         $($call:ident -> $(#[$encoding:meta])? $output:ty,)*
     ) => {
         #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -24,10 +22,8 @@ macro_rules! define_calls {
 
         #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[allow(clippy::large_enum_variant, reason = "a value lives for one call")]
-        $(#[borsh(init = $normalize)])?
         pub enum $reply {
             $($call($(#[$encoding])? $output),)*
-            $($wire_variant($wire_form),)?
         }
 
         $(

@@ -27,12 +27,12 @@ use crate::listing::{
     ListCertificates, ListExitDestinations, ListExitPositions, ListHistory, ListSenders,
     MAX_PAGE_ITEMS, ReadExits, SearchExitDestinations,
 };
+use crate::packed::{PackedResults, SubmitPacked};
 use crate::recovery::GetStartVersion;
 use crate::reply_limits::read_list;
-use crate::shared_proofs::SharedProofResults;
 use crate::{ApiError, ErrorCode};
 
-/// The most operations in one [`SubmitOperations`]. A chain executes them in order, in batches.
+/// The most operations in one [`SubmitPacked`]. A chain executes them in order, in batches.
 pub const MAX_CALL_OPERATIONS: usize = 10_000;
 /// The most operations in one batch.
 pub const MAX_BATCH_OPERATIONS: usize = 1_000;
@@ -65,7 +65,7 @@ pub struct ClientRequest {
 }
 
 define_calls! {
-    ChainRequest, ChainReply (decoded by split_proofs from SharedProofs(SharedProofResults)):
+    ChainRequest, ChainReply:
     SubmitOperations -> #[borsh(
         serialize_with = "crate::shared_certificates::write_results",
         deserialize_with = "crate::shared_certificates::read_results"
@@ -109,19 +109,12 @@ define_calls! {
         Vec<(u16, WaitOutcome)>,
     CallBatch -> #[borsh(deserialize_with = "read_list::<MAX_BATCH_CALLS, _, _>")]
         Vec<BatchedReply>,
+    SubmitPacked -> #[borsh(deserialize_with = "read_list::<MAX_CALL_OPERATIONS, _, _>")]
+        Vec<PackedResults>,
 }
 
-impl ChainReply {
-    /// Replaces `SharedProofs` by the reply that it stands for. A malformed one has no results.
-    pub fn split_proofs(&mut self) {
-        if let Self::SharedProofs(shared) = self {
-            let results = std::mem::take(shared).into_results();
-            *self = Self::SubmitOperations(results.unwrap_or_default());
-        }
-    }
-}
-
-/// Answered with one result for each operation, when all have one.
+/// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The
+/// simulation's clients use it, and no gateway does.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubmitOperations {
     pub operations: Vec<SignedOperation>,

@@ -10,12 +10,12 @@ pub mod credit_waits;
 mod error;
 pub mod health;
 pub mod listing;
+pub mod packed;
 pub mod recovery;
 mod reply_limits;
 #[cfg(feature = "transport")]
 mod services;
 mod shared_certificates;
-pub mod shared_proofs;
 
 pub use call::Call;
 pub use error::{ApiError, ErrorCode, check_length};

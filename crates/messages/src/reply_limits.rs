@@ -7,6 +7,7 @@ use buttonwood_protocol::limits::MAX_CHAINS;
 pub(crate) use buttonwood_protocol::read_list;
 
 use crate::chain::{ChainRequest, MAX_REPLY_BALANCES};
+use crate::packed::{estimate_item_count, split_operations};
 
 pub(crate) const MAX_REPLY_BYTES: usize = 64 << 20;
 /// A caller may copy a text for each operation of a batch.
@@ -43,6 +44,10 @@ impl ChainRequest {
                 let operations = call.operations.iter();
                 operations.map(|signed| measure_receipt(signed.operation.get_outputs().len())).sum()
             }
+            Self::SubmitPacked(call) => {
+                let operations = call.parts.iter().flat_map(|part| split_operations(&part.bytes));
+                operations.map(|it| measure_receipt(it.map_or(1, estimate_item_count))).sum()
+            }
             Self::SubmitClaim(call) => call.bundle.exits.len() * measure_receipt(1),
             Self::WaitForCredits(call) => call.exits.len() * measure_receipt(1),
             Self::CallBatch(batch) => return BASE_REPLY_BYTES + batch.max_reply_bytes,
@@ -74,7 +79,7 @@ mod tests {
 
     use crate::chain::{Balances, ChainReply, MAX_BATCH_WALLETS, MAX_CALL_OPERATIONS};
     use crate::listing::MAX_PAGE_ITEMS;
-    use crate::shared_proofs::SharedProofResults;
+    use crate::packed::{FailedRange, PackedResults};
     use crate::{ApiError, ErrorCode};
 
     fn build_errors<T: Clone>(count: usize) -> Vec<Result<T, ApiError>> {
@@ -93,10 +98,12 @@ mod tests {
             ChainReply::SubmitOperations(build_errors(count))
         });
         assert_list_limit(MAX_CALL_OPERATIONS, |count| {
-            ChainReply::SharedProofs(SharedProofResults {
-                other_results: build_errors(count),
-                ..Default::default()
-            })
+            ChainReply::SubmitPacked(vec![PackedResults::default(); count])
+        });
+        assert_list_limit(MAX_CALL_OPERATIONS, |count| {
+            let error = ApiError::new(ErrorCode::Unavailable, "");
+            let failures = vec![FailedRange { first_index: 0, count: 1, error }; count];
+            ChainReply::SubmitPacked(vec![PackedResults { receipts: Vec::new(), failures }])
         });
         assert_list_limit(MAX_PAGE_ITEMS, |count| ChainReply::GetPolicyHolds(vec![None; count]));
         assert_list_limit(MAX_BATCH_WALLETS, |count| {

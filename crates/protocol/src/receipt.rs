@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{
-    PartialLog, compute_root, compute_root_from_proof, merge_proofs, split_multiproof,
+    PartialLog, ProvenLog, compute_root, compute_root_from_proof, merge_proofs,
 };
 
 use crate::ledger::{hash_ledger, hash_operation_leaf};
@@ -81,16 +81,24 @@ impl OperationReceipt {
         exits: Vec<Exit>,
         proof: &[Hash],
     ) -> Option<impl Iterator<Item = Self>> {
-        let header = &certificate.header;
-        let leaves = exits.iter().zip(hash_exits(&exits)).map(|(exit, leaf)| {
-            Some((exit.position.0.checked_sub(header.first_position.0)?, leaf))
-        });
-        let leaves = leaves.collect::<Option<Vec<_>>>()?;
-        let proofs = split_multiproof(header.exit_count.into(), &leaves, proof).ok()?;
-        Some(exits.into_iter().zip(proofs).map(|(exit, proof)| Self {
-            certificate: certificate.clone(),
-            inclusion: OperationInclusion::Exits { exits: vec![exit], proof },
+        let log = Self::fold_multiproof(&certificate.header, &exits, proof)?;
+        Some(exits.into_iter().map(move |exit| {
+            let proof = log.prove_leaf(exit.position.0 - certificate.header.first_position.0);
+            let inclusion = OperationInclusion::Exits { exits: vec![exit], proof };
+            Self { certificate: certificate.clone(), inclusion }
         }))
+    }
+
+    /// Folds the multiproof of `exits`, which are in order of position, or returns `None` if that is
+    /// malformed. They are in `header` if the root is its `epoch_exit_root`.
+    pub fn fold_multiproof(
+        header: &EpochHeader,
+        exits: &[Exit],
+        proof: &[Hash],
+    ) -> Option<ProvenLog> {
+        let indexes = exits.iter().map(|exit| exit.position.0.checked_sub(header.first_position.0));
+        let indexes = indexes.collect::<Option<_>>()?;
+        ProvenLog::new(header.exit_count.into(), indexes, hash_exits(exits), proof).ok()
     }
 
     /// Returns a withdrawal's exits in output order, and none for another operation.

@@ -73,6 +73,7 @@ define_decoders! {
     plain: GetClaimProofRequest, IsClaimedRequest, GetCertificateRequest, GetWitnessRequest,
         ReadEpochsRequest, GetChainGenesisRequest, GetNetworkInfoRequest, GetNetworkStatusRequest,
         GetReplicaStatusRequest, SubscribeRequest, SubmitResponse, SubmitBatchResponse,
+        PackedRequest, PackedResponse,
         GetClaimProofResponse, ClaimBatchResponse, IsClaimedResponse, GetBalancesResponse,
         GetCertificateResponse, GetWitnessResponse, ReadEpochsResponse, GetChainGenesisResponse,
         SubscribeResponse, WaitForSettlementRequest, WaitForSettlementResponse,

@@ -4,6 +4,7 @@ mod api;
 mod files;
 mod hashes;
 mod messages;
+mod packed;
 mod proofs;
 mod rows;
 mod signatures;
@@ -26,6 +27,8 @@ pub const TARGETS: &[Target] = &[
     Target::new("hashes", hashes::list_batches, hashes::run_batch),
     Target::new("registry", proofs::list_registries, proofs::run_registry),
     Target::new("node-messages", messages::list_messages, messages::run_message),
+    Target::new("packed-operations", packed::list_operations, packed::run_operations),
+    Target::new("packed-results", packed::list_results, packed::run_results),
     Target::new("handshake", messages::list_hellos, messages::run_hello),
     Target::new("frames", messages::list_frames, messages::run_frames),
     Target::new("api-protobuf", api::list_protobuf_messages, api::run_protobuf),

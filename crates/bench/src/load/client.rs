@@ -206,11 +206,7 @@ impl RecordingClient {
         result
     }
 
-    pub(super) fn mark_answered(
-        &self,
-        index: TransferIndex,
-        result: &Result<OperationReceipt, ApiError>,
-    ) {
+    pub(super) fn mark_answered<T>(&self, index: TransferIndex, result: &Result<T, ApiError>) {
         if !result.as_ref().is_err_and(ApiError::is_retriable) {
             let is_due = self.table.get_transfer(index).get_due_time_ms().is_some();
             self.table.mark_answered(index, result.is_ok() && is_due);

@@ -140,11 +140,14 @@ impl<'a> Lane<'a> {
     }
 
     async fn handle_answer(&mut self, answer: UnverifiedReply<RowCall<'a>>) {
-        let ((attempt, call), signed, result) = self.submitter.verify_answer(answer).await;
+        let ((attempt, call), signed, result) = self.submitter.verify_shared_answer(answer).await;
         let (client, source) = (self.load.get_client(), signed.operation.chain);
         call.record_result(&result, |receipt| {
             let exit = client.get_table().match_exit(&receipt.get_exits()[0]);
-            Reply::Withdrawn(Receipt { header: self.identify_header(&receipt.certificate), exit })
+            Reply::Withdrawn(Receipt {
+                header: self.identify_header(receipt.get_certificate()),
+                exit,
+            })
         });
         client.mark_answered(attempt.row, &result);
         match result {

@@ -87,6 +87,8 @@ pub struct ClaimDecisions {
     pub results: Vec<Result<(), ApiError>>,
     /// How many of the exits were credited for the first time.
     pub credited_count: usize,
+    /// The epoch that has those.
+    pub draft_height: Height,
 }
 
 type ReplySender<T> = oneshot::Sender<Result<T, ApiError>>;

@@ -27,6 +27,7 @@ mod nodes;
 #[cfg(target_os = "linux")]
 mod operator;
 mod outage;
+mod packed_stream;
 mod payout_outcomes;
 mod payouts;
 #[cfg(target_os = "linux")]

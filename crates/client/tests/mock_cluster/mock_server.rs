@@ -5,7 +5,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use buttonwood_client::messages::aggregator::ChainStatus;
-use buttonwood_client::messages::chain::{ChainReply, ChainRequest, ClientRequest};
+use buttonwood_client::messages::chain::{
+    ChainReply, ChainRequest, ClientRequest, SubmitOperations,
+};
+use buttonwood_client::messages::packed::{PackedResults, SubmitPacked};
 use buttonwood_client::protocol::testing::{TOKEN, derive_key};
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
@@ -52,6 +55,25 @@ impl Backend for MockBackend {
         _: Option<u8>,
         call: ClientRequest,
     ) -> BoxFuture<'_, Reply> {
+        if let ChainRequest::SubmitPacked(SubmitPacked { parts }) = call.request {
+            // Tests see and rewrite the decoded form.
+            let operations =
+                parts.iter().flat_map(|part| part.decode_operations().flatten()).collect();
+            let call = ClientRequest {
+                client: call.client,
+                request: SubmitOperations { operations }.into(),
+            };
+            return Box::pin(self.call_chain(chain, None, call).map_ok(move |reply| {
+                let ChainReply::SubmitOperations(results) = reply else { return reply };
+                let mut results = results.into_iter();
+                ChainReply::SubmitPacked(Vec::from_iter(parts.iter().map(|part| {
+                    let get_result = |decoded: Result<_, _>| {
+                        decoded.map_or_else(|error| Some(Err(error)), |_| results.next())
+                    };
+                    PackedResults::from_results(part.decode_operations().map_while(get_result))
+                })))
+            }));
+        }
         if let ChainRequest::ContinueTransfers(poll) = call.request {
             let call = ClientRequest { client: call.client, request: poll.0.into() };
             return Box::pin(self.call_chain(chain, None, call).map_ok(|reply| match reply {

@@ -55,80 +55,40 @@ pub fn list_proof_subtrees(size: u64, indexes: &[u64]) -> Result<Vec<Range<u64>>
     Ok(subtrees)
 }
 
-/// Gets the hash of each child of a computed node, and the range of the proven leaves that is under the
-/// other child. For any one leaf, these hashes are its own proof, in order.
-type SiblingVisitor<'a> = &'a mut dyn FnMut(Range<usize>, &Hash);
-
-/// Returns the root that `proof` implies for `leaves`.
-fn fold_multiproof(
-    size: u64,
-    leaves: &[(u64, Hash)],
-    proof: &[Hash],
-    mut visitor: Option<SiblingVisitor>,
-) -> Result<Hash, ProofError> {
-    /// `offset` is the number of proven leaves that are left of `subtree`.
-    fn fold_subtree(
-        subtree: Range<u64>,
-        leaves: &[(u64, Hash)],
-        offset: usize,
-        proof: &mut std::slice::Iter<Hash>,
-        visitor: &mut Option<SiblingVisitor>,
-    ) -> Result<Hash, ProofError> {
-        let is_fully_proven = leaves.len() as u64 == subtree.end - subtree.start;
-        match leaves {
-            [] => proof.next().copied().ok_or(ProofError::MissingHash),
-            [(_, leaf)] if is_fully_proven => Ok(*leaf),
-            _ if is_fully_proven && leaves.len() >= 2 * MIN_BATCH_SIZE && visitor.is_none() => {
-                Ok(compute_root(&Vec::from_iter(leaves.iter().map(|(_, leaf)| *leaf))))
-            }
-            _ => {
-                let (left, right) = split_subtree(&subtree);
-                let (left_leaves, right_leaves) =
-                    leaves.split_at(leaves.partition_point(|(index, _)| *index < left.end));
-                let right_offset = offset + left_leaves.len();
-                let left = fold_subtree(left, left_leaves, offset, proof, visitor)?;
-                if let Some(visit_sibling) = visitor {
-                    visit_sibling(right_offset..offset + leaves.len(), &left);
-                }
-                let right = fold_subtree(right, right_leaves, right_offset, proof, visitor)?;
-                if let Some(visit_sibling) = visitor {
-                    visit_sibling(offset..right_offset, &right);
-                }
-                Ok(hash_node(&left, &right))
-            }
-        }
-    }
-    check_indexes(size, leaves.iter().map(|(index, _)| *index))?;
-    let mut proof = proof.iter();
-    let root = fold_subtree(0..size, leaves, 0, &mut proof, &mut visitor)?;
-    match proof.len() {
-        0 => Ok(root),
-        count => Err(ProofError::UnusedHashes { count }),
-    }
-}
-
 /// Returns the root that `proof` implies for `leaves`, which are `(index, leaf hash)` pairs.
 pub fn compute_root_from_proof(
     size: u64,
     leaves: &[(u64, Hash)],
     proof: &[Hash],
 ) -> Result<Hash, ProofError> {
-    fold_multiproof(size, leaves, proof, None)
-}
-
-/// Returns the proof of each of `leaves` alone, given their multiproof. It compares no root.
-pub fn split_multiproof(
-    size: u64,
-    leaves: &[(u64, Hash)],
-    proof: &[Hash],
-) -> Result<Vec<Vec<Hash>>, ProofError> {
-    let build_path = |_| Vec::with_capacity(size.max(1).ilog2() as usize + 1);
-    let mut paths = Vec::from_iter(leaves.iter().map(build_path));
-    let mut extend_paths = |range: Range<usize>, sibling: &Hash| {
-        paths[range].iter_mut().for_each(|path| path.push(*sibling));
-    };
-    fold_multiproof(size, leaves, proof, Some(&mut extend_paths))?;
-    Ok(paths)
+    fn fold_subtree(
+        subtree: Range<u64>,
+        leaves: &[(u64, Hash)],
+        proof: &mut std::slice::Iter<Hash>,
+    ) -> Result<Hash, ProofError> {
+        let is_fully_proven = leaves.len() as u64 == subtree.end - subtree.start;
+        match leaves {
+            [] => proof.next().copied().ok_or(ProofError::MissingHash),
+            [(_, leaf)] if is_fully_proven => Ok(*leaf),
+            _ if is_fully_proven && leaves.len() >= 2 * MIN_BATCH_SIZE => {
+                Ok(compute_root(&Vec::from_iter(leaves.iter().map(|(_, leaf)| *leaf))))
+            }
+            _ => {
+                let (left, right) = split_subtree(&subtree);
+                let (left_leaves, right_leaves) =
+                    leaves.split_at(leaves.partition_point(|(index, _)| *index < left.end));
+                let left = fold_subtree(left, left_leaves, proof)?;
+                Ok(hash_node(&left, &fold_subtree(right, right_leaves, proof)?))
+            }
+        }
+    }
+    check_indexes(size, leaves.iter().map(|(index, _)| *index))?;
+    let mut proof = proof.iter();
+    let root = fold_subtree(0..size, leaves, &mut proof)?;
+    match proof.len() {
+        0 => Ok(root),
+        count => Err(ProofError::UnusedHashes { count }),
+    }
 }
 
 /// Returns the multiproof of leaves, given each one's index and its own proof. It hashes nothing, and

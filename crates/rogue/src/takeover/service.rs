@@ -8,6 +8,7 @@ use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ClaimProof, ExitStatus, GetClaimProof, OperationStatus,
     ReadTransfers,
 };
+use buttonwood_messages::packed::PackedResults;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
@@ -44,10 +45,18 @@ impl Chain {
     async fn route_request(&self, request: ChainRequest) -> Result<ChainReply, ApiError> {
         use {ChainReply as Reply, ChainRequest as Request};
         Ok(match request {
-            Request::SubmitOperations(_)
+            Request::SubmitPacked(_)
                 if *self.answer_mode.borrow() == AnswerMode::OversizedErrors =>
             {
                 return Err(ApiError { message: "x".repeat(1 << 20), ..report_unavailable("") });
+            }
+            Request::SubmitPacked(call) => {
+                let parts = call.parts.iter().map(async |part| {
+                    let results =
+                        part.decode_operations().map(async |it| self.submit_operation(it?).await);
+                    PackedResults::from_results(join_all(results).await)
+                });
+                Reply::SubmitPacked(join_all(parts).await)
             }
             Request::SubmitOperations(call) => {
                 let results =

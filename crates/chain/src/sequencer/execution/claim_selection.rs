@@ -90,7 +90,7 @@ impl Execution<'_> {
         if required_height == draft_height && matches!(origin, ClaimOrigin::Relayer { .. }) {
             self.executor.draft.hold_credit(source, credit, certified_at_ms);
         }
-        let decisions = ClaimDecisions { results, credited_count };
+        let decisions = ClaimDecisions { results, credited_count, draft_height };
         self.add_reply(required_height, PendingReply::Claims(origin, Ok(decisions)));
         None
     }
