@@ -2,11 +2,14 @@
 //!
 //! A submission flows through `service` (permissions, rate limits and the `pacer`), `verifier`
 //! (signatures, a batch for each checkpoint) and `proposer` (one Raft entry a checkpoint). `state`,
-//! `round`, `pipeline` and `clock` make the decisions and do no network IO.
+//! `round`, `pipeline`, `held_submissions` and `clock`
+//! make the decisions and do no network IO.
 
+mod batch_service;
 mod clock;
 mod clock_service;
 mod health;
+mod held_submissions;
 mod leader_check;
 mod limiters;
 mod machine;

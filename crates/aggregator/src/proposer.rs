@@ -16,11 +16,12 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::clock::{CheckpointClock, has_clock_jumped};
 use crate::clock_service::ReplicaClocks;
+use crate::held_submissions::HeldSubmissions;
 use crate::pipeline::Pipeline;
 use crate::round::{Decision, decide_submission, decide_update, plan_proposal};
 use crate::service::Aggregator;
 use crate::state::{AggregatorState, CheckpointReader, Proposal};
-use crate::submission::VerifiedSubmission;
+use crate::submission::{Origin, VerifiedSubmission};
 use crate::time_report::TimeReport;
 
 pub const MAX_QUEUED_BATCHES: usize = 8;
@@ -32,6 +33,8 @@ const MAX_ROUND_HEADERS: usize = 2_048;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds how long reads wait after a jump of the wall clock, whatever `idle_checkpoint_interval_ms` is.
 const JUMP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle leader sweeps only every [`JUMP_CHECK_INTERVAL`].
+const HOLD_SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping it answers [`AggregatorError::NotLeader`].
 pub type ReplySender<T> = oneshot::Sender<Result<T, AggregatorError>>;
@@ -64,10 +67,44 @@ struct Term {
     pipeline: Pipeline,
     /// The requests of the next round.
     pending: Vec<Request>,
+    held: HeldSubmissions<ReplySender<Certifications>>,
+    /// When `held` was last searched for expired submissions.
+    swept_at: Instant,
     /// When a checkpoint is proposed even without work.
     idle_deadline: Instant,
     /// When the wall clock was last checked for a jump.
     checked_at: LocalTime,
+}
+
+impl Term {
+    /// Holds the pending submissions that have overtaken their parents, and adds those that they complete.
+    fn order_submissions(&mut self, state: &AggregatorState) {
+        let mut arrivals = Vec::with_capacity(self.pending.len());
+        for request in std::mem::take(&mut self.pending) {
+            match request {
+                Request::Submission(verified, reply) => arrivals.push((verified, reply)),
+                request => self.pending.push(request),
+            }
+        }
+        let get_proposed_height =
+            |chain| Some(self.pipeline.get_latest_header(state.get_chain(chain).ok()?).0.height);
+        let due = self.held.select_due(arrivals, get_proposed_height, Instant::now());
+        self.add_submissions(due);
+    }
+
+    fn release_expired_submissions(&mut self, now: Instant) {
+        if now >= self.swept_at + HOLD_SWEEP_INTERVAL {
+            self.swept_at = now;
+            let expired = self.held.take_expired(now);
+            self.add_submissions(expired);
+        }
+    }
+
+    fn add_submissions(&mut self, items: Vec<(VerifiedSubmission, ReplySender<Certifications>)>) {
+        let requests =
+            items.into_iter().map(|(verified, reply)| Request::Submission(verified, reply));
+        self.pending.extend(requests);
+    }
 }
 
 /// A commit, or without a proposal a ReadIndex round, follows the arrival of each of its requests.
@@ -155,16 +192,28 @@ impl Proposer {
         if is_first {
             clock.limit_genesis_time(self.clocks.estimate_wall_clocks(Instant::now()));
         }
-        let mut term =
-            Term { clock, pipeline, pending: Vec::new(), idle_deadline: now, checked_at };
+        let mut term = Term {
+            clock,
+            pipeline,
+            pending: Vec::new(),
+            held: HeldSubmissions::default(),
+            swept_at: now,
+            idle_deadline: now,
+            checked_at,
+        };
         let (mut rounds, mut is_update_in_flight) = (FuturesOrdered::new(), false);
         loop {
             self.resample_after_jump(&mut term).await;
+            term.release_expired_submissions(Instant::now());
             let is_exclusive = is_update_in_flight || has_update(&term.pending);
             let has_capacity = rounds.len() < if is_exclusive { 1 } else { MAX_ROUNDS_IN_FLIGHT };
             if has_capacity && (!term.pending.is_empty() || term.idle_deadline <= Instant::now()) {
                 let replicated = aggregator.replica.lock_state().await;
+                term.order_submissions(&replicated.machine.state);
                 let proposal = self.build_proposal(&replicated.machine.state, &mut term)?;
+                if proposal.is_none() && term.pending.is_empty() {
+                    continue;
+                }
                 let requests = std::mem::take(&mut term.pending);
                 is_update_in_flight = has_update(&requests);
                 rounds.push_back(replicate_round(&aggregator, Round { requests, proposal }));
@@ -323,8 +372,19 @@ impl Proposer {
     }
 }
 
-/// Returns whether `error` only means that a submission has overtaken the one with its parent header.
-fn is_out_of_order(verified: &VerifiedSubmission, error: &AggregatorError) -> bool {
-    let height = verified.submission.headers[0].signed.header.height;
-    matches!(error, AggregatorError::NotNextHeader { certified_height } if height > certified_height.next())
+/// Returns whether `error` only means that a submission has overtaken the one with its parent header, or is
+/// the late duplicate of a checker that its sequencer has bypassed.
+fn is_out_of_order(
+    VerifiedSubmission { submission, .. }: &VerifiedSubmission,
+    error: &AggregatorError,
+) -> bool {
+    match error {
+        AggregatorError::NotNextHeader { certified_height } => {
+            submission.get_first_height() > certified_height.next()
+        }
+        AggregatorError::AlreadyStored { .. } => {
+            matches!(submission.origin, Origin::Checker { .. })
+        }
+        _ => false,
+    }
 }

@@ -18,11 +18,15 @@ const MIN_REQUEST_COST_BYTES: u64 = 4 << 10;
 pub struct RequestThrottle(Mutex<BTreeMap<NodeId, Arc<tokio::sync::Mutex<Throttle>>>>);
 
 impl RequestThrottle {
-    pub async fn charge_request(&self, caller: NodeId, request: &AggregatorRequest) {
+    pub async fn charge_request(&self, caller: NodeId, request: &mut AggregatorRequest) {
         if caller.get_chain().is_some() {
             let build_throttle = || Arc::new(Throttle::new(BUDGET_BYTES, BUDGET_BYTES).into());
             let throttle = self.0.lock().entry(caller).or_insert_with(build_throttle).clone();
             let cost = MIN_REQUEST_COST_BYTES.max(measure_encoding(request) as u64);
+            // The transport does not count a batch's bytes while it waits, and a member's is refused.
+            if let AggregatorRequest::SubmitBatch(batch) = request {
+                batch.headers = Vec::new();
+            }
             throttle.lock().await.charge_cost(cost).await;
         }
     }

@@ -11,7 +11,7 @@ use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryUpdate, RegistryVe
 use crate::pipeline::Pipeline;
 use crate::signer::Signer;
 use crate::state::{AggregatorState, CertifiedHeader, ChainEntry, Proposal, StateView};
-use crate::submission::{Submission, Verdict, VerifiedSubmission};
+use crate::submission::{Origin, Submission, Verdict, VerifiedSubmission};
 
 /// This many of the latest checkpoints have just been written, so reading them waits for no disk.
 const RECENT_CHECKPOINT_COUNT: u64 = 256;
@@ -38,7 +38,7 @@ pub fn plan_proposal(
         verified.registry_version == version && check_losses(state, &verified.submission).is_ok()
     });
     // Concurrent calls of one chain may arrive in any order.
-    submissions.sort_by_key(|verified| verified.submission.headers[0].signed.header.height);
+    submissions.sort_by_key(|verified| verified.submission.get_first_height());
     let mut proposal = Proposal::default();
     let mut planned = BTreeMap::<ChainId, (&EpochHeader, &Hash)>::new();
     let mut equivocating_chains = BTreeSet::new();
@@ -80,9 +80,13 @@ fn is_new_evidence(state: &AggregatorState, entry: &ChainEntry, conflicting: &Ep
 /// Refuses a sequencer that has missed a loss. Its successor discards the same headers.
 fn check_losses(state: &AggregatorState, submission: &Submission) -> Result<(), AggregatorError> {
     let min_version = state.get_min_registry_version();
-    match submission.checked_version.is_some_and(|version| version < min_version) {
-        true => Err(AggregatorError::LostHistory(min_version)),
-        false => Ok(()),
+    match submission.origin {
+        Origin::Sequencer { checked_version } | Origin::Checker { checked_version }
+            if checked_version < min_version =>
+        {
+            Err(AggregatorError::LostHistory(min_version))
+        }
+        _ => Ok(()),
     }
 }
 

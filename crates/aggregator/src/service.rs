@@ -30,7 +30,7 @@ use crate::recovery::RestoreGuard;
 use crate::request_throttle::RequestThrottle;
 use crate::signer::Signer;
 use crate::state::{CheckpointReader, StateView, StoredRead};
-use crate::submission::Submission;
+use crate::submission::{Origin, Submission};
 use crate::time_report::TimeReport;
 use crate::verifier::Verifier;
 
@@ -64,7 +64,12 @@ fn is_refused_during_halt(request: &AggregatorRequest) -> bool {
     use AggregatorRequest::*;
     matches!(
         request,
-        SubmitHeaders(_) | ForwardHeaders(_) | GetChain(_) | GetChainAndTime(_) | SetTime(_)
+        SubmitHeaders(_)
+            | SubmitBatch(_)
+            | ForwardHeaders(_)
+            | GetChain(_)
+            | GetChainAndTime(_)
+            | SetTime(_)
     )
 }
 
@@ -75,7 +80,7 @@ fn is_only_for_operator(request: &AggregatorRequest) -> bool {
 
 fn is_only_for_checkers(request: &AggregatorRequest) -> bool {
     use AggregatorRequest::*;
-    matches!(request, ConfirmCheckpoints(_) | PollCheckpoints(_))
+    matches!(request, SubmitBatch(_) | ConfirmCheckpoints(_) | PollCheckpoints(_))
 }
 
 /// Returns the read units of a `reply` that is built from memory.
@@ -123,10 +128,10 @@ impl Aggregator {
 
     pub fn start_serving(self: Arc<Self>, endpoint: &Endpoint) {
         let throttle = Arc::new(RequestThrottle::default());
-        let handle_request = move |caller, request| {
+        let handle_request = move |caller, mut request| {
             let (aggregator, throttle) = (self.clone(), throttle.clone());
             async move {
-                throttle.charge_request(caller, &request).await;
+                throttle.charge_request(caller, &mut request).await;
                 // A redirect must not pay for the large future of every other call.
                 aggregator.check_role()?;
                 Box::pin(aggregator.handle_request(caller, request)).await
@@ -174,13 +179,19 @@ impl Aggregator {
                 let chain = caller.get_chain().ok_or_else(|| {
                     AggregatorError::PermissionDenied(format!("{caller} is not a chain replica"))
                 });
-                let certifications =
-                    self.submit_headers(chain, call.headers, Some(call.checked_version)).await?;
+                let origin = Origin::Sequencer { checked_version: call.checked_version };
+                let certifications = self.submit_headers(chain, call.headers, origin).await?;
                 self.build_timed_reply(certifications).map(AggregatorReply::SubmitHeaders)
+            }
+            AggregatorRequest::SubmitBatch(batch) => {
+                self.submit_batch(batch).await.map(AggregatorReply::SubmitBatch)
             }
             AggregatorRequest::ConfirmCheckpoints(call) => {
                 self.confirm_checkpoints(call).await.map(AggregatorReply::ConfirmCheckpoints)
             }
+            AggregatorRequest::PollCheckpoints(call) => Ok(AggregatorReply::PollCheckpoints(
+                self.poll_checkpoints(call.after_sequence).await,
+            )),
             request => Box::pin(self.handle_rare_request(caller, request, halt.is_some())).await,
         }
     }
@@ -193,12 +204,15 @@ impl Aggregator {
         is_halted: bool,
     ) -> Result<AggregatorReply, AggregatorError> {
         match request {
-            AggregatorRequest::SubmitHeaders(_) | AggregatorRequest::ConfirmCheckpoints(_) => {
+            AggregatorRequest::SubmitHeaders(_)
+            | AggregatorRequest::SubmitBatch(_)
+            | AggregatorRequest::ConfirmCheckpoints(_)
+            | AggregatorRequest::PollCheckpoints(_) => {
                 unreachable!("`handle_request` answers the calls for each epoch")
             }
             AggregatorRequest::ForwardHeaders(call) => {
                 let chain = self.authenticate_forwarded(caller, &call);
-                self.submit_headers(chain, call.headers, None)
+                self.submit_headers(chain, call.headers, Origin::Gateway)
                     .await
                     .map(AggregatorReply::ForwardHeaders)
             }
@@ -213,9 +227,6 @@ impl Aggregator {
             AggregatorRequest::ReportCheckpoint(call) => {
                 self.report_checkpoint(caller, call.checkpoint).await
             }
-            AggregatorRequest::PollCheckpoints(call) => Ok(AggregatorReply::PollCheckpoints(
-                self.poll_checkpoints(call.after_sequence).await,
-            )),
             AggregatorRequest::DeclareLoss(_) => self
                 .guard
                 .declare_loss()
@@ -334,13 +345,13 @@ impl Aggregator {
         })
     }
 
-    async fn submit_headers(
+    pub async fn submit_headers(
         &self,
         chain: Result<ChainId, AggregatorError>,
         headers: Vec<AttestedHeader>,
-        checked_version: Option<RegistryVersion>,
+        origin: Origin,
     ) -> Result<Certifications, AggregatorError> {
-        let result = async { self.certify_headers(chain?, headers, checked_version).await }.await;
+        let result = async { self.certify_headers(chain?, headers, origin).await }.await;
         result.inspect_err(|error| self.errors.add_count(error.get_reason(), 1))
     }
 
@@ -348,9 +359,9 @@ impl Aggregator {
         &self,
         chain: ChainId,
         headers: Vec<AttestedHeader>,
-        checked_version: Option<RegistryVersion>,
+        origin: Origin,
     ) -> Result<Certifications, AggregatorError> {
-        let mut submission = Submission { checked_version, ..Submission::new(chain, headers)? };
+        let mut submission = Submission::new(chain, headers)?.with_origin(origin, Instant::now());
         let (admitted_count, release_at) = self.header_limiter.lock().admit_headers(
             chain,
             submission.headers.len(),

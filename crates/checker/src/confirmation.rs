@@ -69,31 +69,38 @@ impl ConfirmationCache {
         }
     }
 
+    /// Returns those of a witness's `checkpoints` that need a confirmation, oldest first.
+    pub fn select_unconfirmed(
+        &self,
+        mut checkpoints: Vec<SignedCheckpoint>,
+        now: LocalTime,
+    ) -> Vec<SignedCheckpoint> {
+        checkpoints.sort_by_key(|signed| signed.checkpoint.sequence);
+        let latest = checkpoints.pop();
+        let mut entries = self.0.lock();
+        entries.remove_expired(now);
+        checkpoints.retain(|signed| !entries.hashes.contains(&signed.checkpoint.compute_hash()));
+        // Even if it is cached: a rollback during the calls that loses any checkpoint loses this one.
+        checkpoints.extend(latest);
+        checkpoints
+    }
+
     /// Succeeds if the aggregator's log holds all `checkpoints`, which a witness of `chain` cites.
     /// Its leader then accepts the header with `header_hash`.
     pub async fn confirm_checkpoints(
         &self,
         context: &NodeContext,
         chain: ChainId,
-        header_hash: Hash,
-        mut checkpoints: Vec<SignedCheckpoint>,
+        header_hash: Option<Hash>,
+        checkpoints: &[SignedCheckpoint],
     ) -> Result<(), CheckError> {
-        checkpoints.sort_by_key(|signed| signed.checkpoint.sequence);
-        let Some(latest) = checkpoints.pop() else { return Ok(()) };
         let requested_at = context.get_host().get_local_time();
-        {
-            let mut entries = self.0.lock();
-            entries.remove_expired(requested_at);
-            checkpoints
-                .retain(|signed| !entries.hashes.contains(&signed.checkpoint.compute_hash()));
-        }
-        // Even if it is cached: a rollback during the calls that loses any checkpoint loses this one.
-        checkpoints.push(latest);
         let mut batches = checkpoints.chunks(MAX_CONFIRMED_CHECKPOINTS).peekable();
         while let Some(batch) = batches.next() {
-            let header_hash = batches.peek().is_none().then_some(header_hash);
+            let header_hash = header_hash.filter(|_| batches.peek().is_none());
             let call = ConfirmCheckpoints { chain, checkpoints: batch.to_vec(), header_hash };
-            let result = context.aggregator.call(call).await;
+            // Boxed, because this rare path would otherwise enlarge every check's future.
+            let result = Box::pin(context.aggregator.call(call)).await;
             result.map_err(|error| CheckError::UnconfirmedCheckpoint(error.to_string()))?;
             for signed in batch {
                 self.0.lock().insert_hash(signed.checkpoint.compute_hash(), requested_at);

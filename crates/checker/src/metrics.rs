@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use buttonwood_messages::checker::CheckError;
 use buttonwood_metrics::{Counter, DurationHistogram, LabeledCounter, Scrape};
-use buttonwood_protocol::Attestation;
 
 const RESULTS: [&str; 6] = [
     "attested",
@@ -27,9 +26,9 @@ impl CheckerMetrics {
         Self { checks: LabeledCounter::new("result", &RESULTS), witness_bytes, check_time }
     }
 
-    pub fn record_check(
+    pub fn record_check<T>(
         &self,
-        result: &Result<Attestation, CheckError>,
+        result: &Result<T, CheckError>,
         witness_bytes: usize,
         duration: Duration,
     ) {

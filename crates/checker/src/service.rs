@@ -1,27 +1,29 @@
-//! Serves [`CheckerService`]: waits for a worker, verifies the witness, has its checkpoints confirmed
-//! and returns the attestation.
+//! Serves [`CheckerService`]: waits for a worker, and verifies the witness. It then submits the header,
+//! or has its checkpoints confirmed and returns the attestation.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use buttonwood_messages::checker::{
-    CheckError, CheckWitness, CheckerService, ForwardedCheckerService,
+    CheckError, CheckWitness, CheckerReply, CheckerRequest, CheckerService,
+    ForwardedCheckerService, HeaderSubmission,
 };
+use buttonwood_messages::header_batch::{CheckedHeader, MAX_BATCHED_CHECKPOINTS};
 use buttonwood_metrics::{Monitored, Scrape};
 use buttonwood_node::{Keyring, NodeContext};
 use buttonwood_protocol::{
-    Attestation, ChainId, CheckerId, CheckpointCache, Hash, HubAuthorization, HubMethod,
-    NodeRecord, Registry, RegistryVersion, SecretKey, SignedCheckpoint, Witness, WitnessError,
-    verify_witness_cached,
+    Attestation, ChainId, CheckerId, CheckpointCache, EpochHeader, Hash, HubAuthorization,
+    HubMethod, NodeRecord, Registry, RegistryVersion, SecretKey, SignedCheckpoint, SignedHeader,
+    Witness, WitnessError, verify_witness_cached,
 };
 use buttonwood_runtime::{BoxFuture, FairSemaphore, FairSemaphoreLimits};
 use buttonwood_transport::serve_rpc;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::CheckerSettings;
 use crate::confirmation::ConfirmationCache;
 use crate::metrics::CheckerMetrics;
+use crate::{CheckerSettings, HeaderSubmitter};
 
 const ESTIMATED_NS_PER_HASHED_BYTE: u64 = 1;
 const ESTIMATED_NS_PER_WITNESS_BYTE: u64 = 25;
@@ -40,10 +42,14 @@ const SMALL_WITNESS_LIMITS: FairSemaphoreLimits = FairSemaphoreLimits {
 const MAX_INLINE_BACKLOG: usize = 8;
 /// Stands for the signature and the bookkeeping of any request, and bounds the number of jobs.
 const MIN_JOB_BYTES: u64 = 2 << 10;
+/// Without the aggregator's answer by then, the sequencer is told that its witness is checked. It would
+/// otherwise take this checker for slow after 120 ms, and send the witness to others.
+const CHECKED_NOTICE_DELAY: Duration = Duration::from_millis(50);
 
-/// `attestation` may leave this process only once the aggregator has confirmed `checkpoints`.
+/// `attestation` may reach a chain only once the aggregator has confirmed `checkpoints`.
 struct PendingAttestation {
     attestation: Attestation,
+    header: EpochHeader,
     header_hash: Hash,
     checkpoints: Vec<SignedCheckpoint>,
 }
@@ -53,6 +59,7 @@ struct Checker {
     keys: Keyring,
     checkpoint_cache: CheckpointCache,
     confirmations: ConfirmationCache,
+    submitter: HeaderSubmitter,
     metrics: CheckerMetrics,
     /// The small witnesses that have a worker and wait for the main thread.
     ready_count: AtomicUsize,
@@ -70,6 +77,7 @@ pub fn start(
     let worker_count = settings.get_worker_count();
     let endpoint = context.endpoint.clone();
     let checker = Arc::new(Checker {
+        submitter: HeaderSubmitter::start(context.aggregator.clone()),
         context,
         keys: keys.into(),
         checkpoint_cache: CheckpointCache::default(),
@@ -118,10 +126,52 @@ impl Checker {
     async fn handle_request(
         self: Arc<Self>,
         chain: ChainId,
+        CheckerRequest { check, submission, sink }: CheckerRequest,
+    ) -> Result<CheckerReply, CheckError> {
+        let Some(submission) = submission else {
+            return self.attest_witness(chain, check).await.map(CheckerReply::Attested);
+        };
+        let (witness_bytes, started_at) = (check.witness.len(), Instant::now());
+        let result = self.check_witness(chain, check).await;
+        self.metrics.record_check(&result, witness_bytes, started_at.elapsed());
+        let mut reply = std::pin::pin!(self.submit_header(result?, submission));
+        if let Ok(reply) = timeout(CHECKED_NOTICE_DELAY, &mut reply).await {
+            return reply;
+        }
+        sink.send_response(Ok(CheckerReply::Checked));
+        reply.await
+    }
+
+    async fn submit_header(
+        &self,
+        PendingAttestation { attestation, header, mut checkpoints, .. }: PendingAttestation,
+        HeaderSubmission { signature, checked_version }: HeaderSubmission,
+    ) -> Result<CheckerReply, CheckError> {
+        let excess_count = checkpoints.len().saturating_sub(MAX_BATCHED_CHECKPOINTS);
+        let excess = &checkpoints[..excess_count];
+        self.confirmations.confirm_checkpoints(&self.context, header.chain, None, excess).await?;
+        checkpoints.drain(..excess_count);
+        let signed = SignedHeader { header, signature };
+        let header = CheckedHeader { signed, attestation, checked_version, checkpoints };
+        self.submitter.submit_header(header).await
+    }
+
+    async fn attest_witness(
+        self: &Arc<Self>,
+        chain: ChainId,
         request: CheckWitness,
     ) -> Result<Attestation, CheckError> {
         let (witness_bytes, started_at) = (request.witness.len(), Instant::now());
-        let result = self.check_witness(chain, request).await;
+        let attest = async {
+            let PendingAttestation { attestation, header_hash, checkpoints, .. } =
+                self.check_witness(chain, request).await?;
+            self.confirmations
+                .confirm_checkpoints(&self.context, chain, Some(header_hash), &checkpoints)
+                .await?;
+            Ok(attestation)
+        };
+        // Boxed, because this rare path would otherwise enlarge every check's future.
+        let result = Box::pin(attest).await;
         self.metrics.record_check(&result, witness_bytes, started_at.elapsed());
         result
     }
@@ -146,7 +196,7 @@ impl Checker {
         if request_hash != authorization.request_hash {
             return refuse_call("request_hash is not that of a check of this witness".to_owned());
         }
-        self.handle_request(chain, request).await
+        self.attest_witness(chain, request).await
     }
 
     /// A checker that was added after the genesis learns its id from the aggregator.
@@ -156,28 +206,26 @@ impl Checker {
         }
     }
 
+    /// The result lists only the checkpoints that need a confirmation. It frees the witness, which the
+    /// queues' limits no longer count.
     async fn check_witness(
         self: &Arc<Self>,
         chain: ChainId,
         request: CheckWitness,
-    ) -> Result<Attestation, CheckError> {
+    ) -> Result<PendingAttestation, CheckError> {
         self.fetch_registry(request.minimum_registry_version).await?;
         self.refresh_registry_if_inactive().await;
         // A fetch holds no worker. One suffices, because it yields the aggregator's latest version.
-        let PendingAttestation { attestation, header_hash, checkpoints } =
-            match self.schedule_check(chain, &request).await {
-                Err(CheckError::UnknownRegistryVersion(version)) => {
-                    self.fetch_registry(version).await?;
-                    self.schedule_check(chain, &request).await
-                }
-                result => result,
-            }?;
-        // The queues' limits no longer count the witness.
-        drop(request);
-        self.confirmations
-            .confirm_checkpoints(&self.context, chain, header_hash, checkpoints)
-            .await?;
-        Ok(attestation)
+        let pending = match self.schedule_check(chain, &request).await {
+            Err(CheckError::UnknownRegistryVersion(version)) => {
+                self.fetch_registry(version).await?;
+                self.schedule_check(chain, &request).await
+            }
+            result => result,
+        }?;
+        let now = self.context.get_host().get_local_time();
+        let checkpoints = self.confirmations.select_unconfirmed(pending.checkpoints, now);
+        Ok(PendingAttestation { checkpoints, ..pending })
     }
 
     async fn fetch_registry(&self, version: RegistryVersion) -> Result<(), CheckError> {
@@ -208,12 +256,12 @@ impl Checker {
         let (checker, witness) = (self.clone(), request.witness.clone());
         let check = move || {
             let _permit = permit;
-            checker.attest_witness(chain, &witness)
+            checker.verify_witness(chain, &witness)
         };
         self.context.get_host().run_computation(estimated_cost, check).await
     }
 
-    fn attest_witness(
+    fn verify_witness(
         &self,
         chain: ChainId,
         witness: &[u8],
@@ -237,10 +285,11 @@ impl Checker {
             return Err(CheckError::InvalidWitness { registry_version, cause });
         }
         let epoch = verify_witness_cached(&registry, &witness, &self.checkpoint_cache);
-        let header_hash = epoch.map_err(convert_error)?.header.compute_hash();
-        let network = registry.get_network();
+        let header = epoch.map_err(convert_error)?.header;
+        let (header_hash, network) = (header.compute_hash(), registry.get_network());
         Ok(PendingAttestation {
             attestation: Attestation::sign(&header_hash, checker, registry_version, network, &key),
+            header,
             header_hash,
             checkpoints: witness.input.claims.iter().map(|claims| claims.checkpoint).collect(),
         })

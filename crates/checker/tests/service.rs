@@ -126,7 +126,8 @@ impl Fixture {
     ) -> Result<Attestation, CheckError> {
         let minimum_registry_version = RegistryVersion(minimum_version);
         let request = CheckWitness { minimum_registry_version, witness: witness.into() };
-        self.clients[chain].call(&request, CALL_TIMEOUT).await.unwrap()
+        let reply = self.clients[chain].call(&request.into(), CALL_TIMEOUT).await.unwrap();
+        reply.map(|reply| reply.into_attestation().unwrap())
     }
 
     async fn check_witness(&self, witness: &Witness) -> Result<Attestation, CheckError> {

@@ -7,6 +7,7 @@ use buttonwood_protocol::{
 };
 
 use crate::call::define_calls;
+use crate::header_batch::{BatchAnswer, SubmitBatch};
 use crate::health::NetworkProblem;
 use crate::recovery::{
     AcceptLoss, ConfirmCheckpoints, DeclareLoss, GetLosses, GetRecoveryStatus, Halt, LossList,
@@ -35,6 +36,7 @@ define_calls! {
     PollCheckpoints -> Vec<(u64, Hash)>,
     GetLosses -> LossList,
     GetCheckpointStatus -> NetworkStatus,
+    SubmitBatch -> Vec<BatchAnswer>,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.
@@ -57,7 +59,8 @@ pub struct GetChainAndTime {
 }
 
 /// Consecutive headers of the calling chain, at most `MAX_UNSTORED_EPOCHS`. Answered once a prefix of
-/// at least one is certified, or with the first header's error.
+/// at least one is certified, or with the first header's error. A sequencer calls it only under an
+/// attestation threshold above one.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubmitHeaders {
     pub headers: Vec<AttestedHeader>,

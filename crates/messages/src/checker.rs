@@ -1,8 +1,10 @@
-//! The checker's service: a witness in, an attestation out.
+//! The checker's service: a witness in, and an attestation or the aggregator's answer out.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::RegistryVersion;
+use buttonwood_protocol::{Attestation, RegistryVersion, Signature};
 use bytes::Bytes;
+
+use crate::header_batch::{PartialSink, SubmissionResult};
 
 pub struct CheckerService;
 
@@ -15,6 +17,53 @@ pub struct CheckWitness {
     pub minimum_registry_version: RegistryVersion,
     /// An encoded witness of the calling chain.
     pub witness: Bytes,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CheckerRequest {
+    pub check: CheckWitness,
+    /// With it, the checker submits the witness's header instead of returning its attestation.
+    pub submission: Option<HeaderSubmission>,
+    #[borsh(skip)]
+    pub sink: PartialSink<Result<CheckerReply, CheckError>>,
+}
+
+impl From<CheckWitness> for CheckerRequest {
+    fn from(check: CheckWitness) -> Self {
+        Self { check, submission: None, sink: PartialSink::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HeaderSubmission {
+    /// The chain's, on the header that the witness yields.
+    pub signature: Signature,
+    /// As in `SubmitHeaders`.
+    pub checked_version: RegistryVersion,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum CheckerReply {
+    /// To a request without a submission.
+    Attested(Attestation),
+    /// Only as a partial response: the witness is valid, and the aggregator's answer is late.
+    Checked,
+    Answered {
+        result: SubmissionResult,
+        /// How long the checker has waited for `result`.
+        wait_us: u32,
+    },
+    /// The header may be certified. Holds why the checker has no answer.
+    Unanswered(String),
+}
+
+impl CheckerReply {
+    pub fn into_attestation(self) -> Option<Attestation> {
+        match self {
+            Self::Attested(attestation) => Some(attestation),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

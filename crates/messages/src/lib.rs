@@ -8,6 +8,7 @@ pub mod chain;
 pub mod checker;
 pub mod credit_waits;
 mod error;
+pub mod header_batch;
 pub mod health;
 pub mod listing;
 pub mod packed;

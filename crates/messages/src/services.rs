@@ -10,7 +10,9 @@ use crate::aggregator::{AggregatorError, AggregatorReply, AggregatorRequest, Agg
 use crate::chain::{
     ChainReply, ChainRequest, ChainService, ClientRequest, ContinueTransfers, ReadTransfers,
 };
-use crate::checker::{CheckError, CheckWitness, CheckerService, ForwardedCheckerService};
+use crate::checker::{
+    CheckError, CheckWitness, CheckerReply, CheckerRequest, CheckerService, ForwardedCheckerService,
+};
 use crate::health::{HealthService, NodeReport};
 use crate::reply_limits::MAX_REPLY_BYTES;
 use crate::{ApiError, ErrorCode};
@@ -18,13 +20,24 @@ use crate::{ApiError, ErrorCode};
 impl Service for CheckerService {
     const ID: u8 = 16;
     const NAME: &str = "checker";
-    type Request = CheckWitness;
-    type Response = Result<Attestation, CheckError>;
-    const MAX_REQUEST_BYTES: usize = MAX_WITNESS_BYTES + 64;
-    const MAX_RESPONSE_BYTES: usize = 4096;
+    type Request = CheckerRequest;
+    type Response = Result<CheckerReply, CheckError>;
+    const MAX_REQUEST_BYTES: usize = MAX_WITNESS_BYTES + 128;
+    const MAX_RESPONSE_BYTES: usize = 8 << 10;
     /// A hedge passes a silent checker much sooner. Closing the connection to one that only waits for a
     /// CPU would cost it a handshake, and the same witnesses again.
     const PING_TIMEOUT: Duration = Duration::from_secs(4);
+
+    fn get_partial_sink(request: &CheckerRequest) -> Option<ResponseSink<Self::Response>> {
+        request.sink.0.clone()
+    }
+
+    fn attach_partial_sink(
+        request: &mut CheckerRequest,
+        create_sink: impl FnOnce() -> ResponseSink<Self::Response>,
+    ) {
+        request.sink.0 = Some(create_sink());
+    }
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         client.get_chain().is_some() && matches!(server, NodeId::Checker(_))
@@ -57,6 +70,26 @@ impl Service for AggregatorService {
     /// A hedge passes a silent leader much sooner. If every chain reconnected to one that only waits for a
     /// CPU, their handshakes would depose it.
     const PING_TIMEOUT: Duration = Duration::from_secs(4);
+
+    fn get_partial_sink(request: &AggregatorRequest) -> Option<ResponseSink<Self::Response>> {
+        let AggregatorRequest::SubmitBatch(batch) = request else { return None };
+        batch.sink.0.clone()
+    }
+
+    fn attach_partial_sink(
+        request: &mut AggregatorRequest,
+        create_sink: impl FnOnce() -> ResponseSink<Self::Response>,
+    ) {
+        if let AggregatorRequest::SubmitBatch(batch) = request {
+            batch.sink.0 = Some(create_sink());
+        }
+    }
+
+    /// Otherwise one chain's held headers would keep the bytes of their batches, and those could fill the
+    /// connection of all the checker's chains.
+    fn is_charged_by_handler(request: &AggregatorRequest) -> bool {
+        matches!(request, AggregatorRequest::SubmitBatch(_))
+    }
 
     fn is_allowed(_: NodeId, server: NodeId) -> bool {
         matches!(server, NodeId::Replica { group: GroupId::Aggregator, .. })

@@ -9,7 +9,8 @@ use buttonwood_messages::aggregator::{
 };
 use buttonwood_protocol::GroupId;
 use buttonwood_transport::{Endpoint, GroupClient, TransportError};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::aggregator_forwarding::{ForwardingClient, Response};
 
@@ -23,6 +24,11 @@ const REPEATED_FORWARDING_DELAY: Duration = Duration::from_millis(50);
 const MAX_UNDELAYED_CHAIN_COUNT: u32 = 300;
 const SEARCH_DELAY_PER_CHAIN: Duration = Duration::from_micros(250);
 
+/// Returns what each of `chain_count` chains adds between its attempts while the aggregator is silent.
+pub fn compute_search_delay(chain_count: u32) -> Duration {
+    SEARCH_DELAY_PER_CHAIN * chain_count.saturating_sub(MAX_UNDELAYED_CHAIN_COUNT)
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum AggregatorCallError {
     #[error("the aggregator is unreachable: {0}")]
@@ -34,25 +40,37 @@ pub enum AggregatorCallError {
 }
 
 #[derive(Clone)]
-pub struct AggregatorClient(GroupClient<AggregatorService>, Arc<ForwardingClient>);
+pub struct AggregatorClient(Arc<Shared>);
+
+struct Shared {
+    group: GroupClient<AggregatorService>,
+    forwarding: ForwardingClient,
+    /// The start of the first call after the latest answer.
+    unanswered_since: Mutex<Option<Instant>>,
+}
 
 impl AggregatorClient {
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self(
-            GroupClient::new(endpoint, GroupId::Aggregator),
-            Arc::new(ForwardingClient::new(endpoint)),
-        )
+        Self(Arc::new(Shared {
+            group: GroupClient::new(endpoint, GroupId::Aggregator),
+            forwarding: ForwardingClient::new(endpoint),
+            unanswered_since: Mutex::default(),
+        }))
     }
 
     /// Slows the search of one of `chain_count` chains, so that together they send a bounded rate of probes.
     pub(crate) fn share_search_rate(&self, chain_count: u32) {
-        let excess_count = chain_count.saturating_sub(MAX_UNDELAYED_CHAIN_COUNT);
-        self.0.set_search_delay(SEARCH_DELAY_PER_CHAIN * excess_count);
+        self.0.group.set_search_delay(compute_search_delay(chain_count));
+    }
+
+    /// Returns for how long this node has called in vain. A cancelled call counts until the next answer.
+    pub fn get_silence_duration(&self) -> Duration {
+        self.0.unanswered_since.lock().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Returns why the last call to each replica failed.
     pub fn describe_failures(&self) -> String {
-        self.0.describe_failures()
+        self.0.group.describe_failures()
     }
 
     pub async fn call<C: Call<AggregatorRequest, AggregatorReply>>(
@@ -60,20 +78,28 @@ impl AggregatorClient {
         call: C,
     ) -> Result<C::Output, AggregatorCallError> {
         let request = call.into();
+        self.0.unanswered_since.lock().get_or_insert_with(Instant::now);
         let reply = tokio::select! {
             biased;
-            response = self.0.call(&request, CALL_TIMEOUT) => response??,
-            response = self.call_through_follower(&request) => response?,
+            response = self.0.group.call(&request, CALL_TIMEOUT) => response?,
+            response = self.call_through_follower(&request) => response,
         };
-        C::extract_output(reply).ok_or(AggregatorCallError::MismatchedReply)
+        if !matches!(reply, Err(AggregatorError::NotLeader { .. })) {
+            *self.0.unanswered_since.lock() = None;
+        }
+        C::extract_output(reply?).ok_or(AggregatorCallError::MismatchedReply)
     }
 
     async fn call_through_follower(&self, request: &AggregatorRequest) -> Response {
         loop {
-            sleep(if self.1.is_in_use() { REPEATED_FORWARDING_DELAY } else { FORWARDING_DELAY })
-                .await;
-            if self.0.find_leader_hint().is_none()
-                && let Some(response) = Box::pin(self.1.forward_call(request)).await
+            sleep(if self.0.forwarding.is_in_use() {
+                REPEATED_FORWARDING_DELAY
+            } else {
+                FORWARDING_DELAY
+            })
+            .await;
+            if self.0.group.find_leader_hint().is_none()
+                && let Some(response) = Box::pin(self.0.forwarding.forward_call(request)).await
             {
                 return response;
             }

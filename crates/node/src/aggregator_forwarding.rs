@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, AggregatorRequest, AggregatorService};
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord, SignedNodeRecord, list_replicas};
-use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
+use buttonwood_transport::{Endpoint, ResponseSink, RpcClient, Service, serve_rpc};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -38,6 +38,18 @@ impl<const IS_FROM_FOLLOWER: bool> Service for ForwardingService<IS_FROM_FOLLOWE
     const MAX_IN_FLIGHT_BYTES: usize =
         AggregatorService::MAX_IN_FLIGHT_BYTES * if IS_FROM_FOLLOWER { 16 } else { 1 };
     const PING_TIMEOUT: Duration = AggregatorService::PING_TIMEOUT;
+
+    fn get_partial_sink((_, request): &Self::Request) -> Option<ResponseSink<Response>> {
+        AggregatorService::get_partial_sink(request)
+    }
+
+    /// A follower passes the request on with this sink, so partial responses reach the caller too.
+    fn attach_partial_sink(
+        (_, request): &mut Self::Request,
+        create_sink: impl FnOnce() -> ResponseSink<Response>,
+    ) {
+        AggregatorService::attach_partial_sink(request, create_sink);
+    }
 
     /// The operator's calls need its own connection, which a rotation of its key closes.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {

@@ -12,7 +12,7 @@ mod registry_cache;
 
 use std::sync::Arc;
 
-pub use aggregator_client::{AggregatorCallError, AggregatorClient};
+pub use aggregator_client::{AggregatorCallError, AggregatorClient, compute_search_delay};
 pub use aggregator_forwarding::serve_forwarded_calls;
 pub use announcement::{FIRST_INCARNATION, start_announcements};
 use buttonwood_protocol::{

@@ -78,13 +78,15 @@ impl Hub {
         first_index: usize,
     ) -> Result<Vec<Attestation>, CheckError> {
         let minimum_registry_version = self.context.registry.get().get_version();
-        let request = CheckWitness { minimum_registry_version, witness };
+        let request = CheckWitness { minimum_registry_version, witness }.into();
         let mut attestations = Vec::<Attestation>::new();
         let mut checkers = self.checkers.iter().cycle().skip(first_index % self.checkers.len());
         while attestations.len() < self.get_attestation_threshold() {
             let checker = checkers.next().expect("a network has a checker");
             match checker.call(&request, CALL_TIMEOUT).await {
-                Ok(Ok(attestation)) => {
+                Ok(Ok(reply)) => {
+                    let attestation =
+                        reply.into_attestation().expect("the request has no submission");
                     attestations.retain(|held| held.checker != attestation.checker);
                     attestations.push(attestation);
                 }

@@ -54,14 +54,23 @@ impl Aggregator {
 
     pub async fn confirm_checkpoints(
         &self,
-        ConfirmCheckpoints { chain, mut checkpoints, header_hash }: ConfirmCheckpoints,
+        ConfirmCheckpoints { chain, checkpoints, header_hash }: ConfirmCheckpoints,
+    ) -> Result<(), AggregatorError> {
+        self.confirm_logged_checkpoints(chain, checkpoints).await?;
+        if let Some(header_hash) = header_hash {
+            self.verifier.confirm_header(chain, header_hash);
+        }
+        Ok(())
+    }
+
+    pub async fn confirm_logged_checkpoints(
+        &self,
+        chain: ChainId,
+        mut checkpoints: Vec<SignedCheckpoint>,
     ) -> Result<(), AggregatorError> {
         checkpoints.retain(|signed| !self.recent_hashes.contains(&signed.checkpoint));
         if !checkpoints.is_empty() {
             Box::pin(self.confirm_stored_checkpoints(chain, checkpoints)).await?;
-        }
-        if let Some(header_hash) = header_hash {
-            self.verifier.confirm_header(chain, header_hash);
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! Three replicas on loopback. Each has its own runtime, so that a test can kill one.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use buttonwood_messages::Call;
 use buttonwood_messages::aggregator::*;
+use buttonwood_messages::header_batch::{BatchAnswer, CheckedHeader, PartialSink, SubmitBatch};
 use buttonwood_messages::recovery::ConfirmCheckpoints;
 use buttonwood_node::{AggregatorCallError, AggregatorClient, NodeContext};
 use buttonwood_protocol::RegistryVersion;
@@ -375,4 +377,71 @@ fn an_attested_header_with_claims_is_certified_only_by_a_process_that_has_confir
     assert_eq!(submit_header(&cluster, 1), Err(AggregatorError::UnconfirmedClaims));
     confirm_header(&cluster, stored).unwrap();
     submit_header(&cluster, 1).unwrap();
+}
+
+fn build_checked_header(header: &EpochHeader, checkpoints: &[SignedCheckpoint]) -> CheckedHeader {
+    let AttestedHeader { signed, attestations } = attest_header(header);
+    let (attestation, checked_version) = (attestations[0], RegistryVersion(0));
+    CheckedHeader { signed, attestation, checked_version, checkpoints: checkpoints.to_vec() }
+}
+
+fn start_cluster_with_threshold_one() -> Cluster {
+    let cluster = Cluster::start(AggregatorSettings::default());
+    let update = sign_update(1, RegistryChange::SetAttestationThreshold { threshold: 1 });
+    cluster.run_client(cluster.call_leader(NodeId::Operator, UpdateRegistry { update })).unwrap();
+    cluster
+}
+
+fn build_batch(headers: Vec<CheckedHeader>) -> SubmitBatch {
+    SubmitBatch { headers, sink: PartialSink::default() }
+}
+
+#[test]
+fn a_batch_answers_each_header_without_waiting_for_one_that_is_held() {
+    let cluster = start_cluster_with_threshold_one();
+    let (first, second) = (build_headers(0, 2), build_headers(1, 1));
+    let (sender, mut partial_responses) = tokio::sync::mpsc::unbounded_channel();
+    let batch = SubmitBatch {
+        headers: [&first[1], &second[0]].map(|header| build_checked_header(header, &[])).into(),
+        sink: PartialSink(Some(Arc::new(move |response| sender.send(response).is_ok()))),
+    };
+    let parent = build_batch(vec![build_checked_header(&first[0], &[])]);
+    cluster.run_client(async {
+        let refusal = cluster.call_leader(get_chain_replica(0, 0), parent.clone()).await;
+        assert!(matches!(refusal, Err(AggregatorError::PermissionDenied(_))), "{refusal:?}");
+        let submit_parent = async {
+            let response = partial_responses.recv().await.unwrap();
+            let Ok(AggregatorReply::SubmitBatch(answers)) = response else {
+                panic!("{response:?}")
+            };
+            assert!(matches!(answers[..], [BatchAnswer { header_index: 1, result: Ok(_) }]));
+            cluster.call_leader(CHECKER, parent).await.unwrap()[0].result.clone().unwrap();
+        };
+        let (answers, ()) = tokio::join!(cluster.call_leader(CHECKER, batch), submit_parent);
+        // On a loaded machine, the parent can arrive after the child's deadline.
+        assert!(matches!(
+            answers.unwrap()[..],
+            [BatchAnswer {
+                header_index: 0,
+                result: Ok(_) | Err(AggregatorError::NotNextHeader { .. })
+            }]
+        ));
+    });
+}
+
+#[test]
+fn a_batched_header_with_claims_is_certified_only_with_checkpoints_of_the_log() {
+    let cluster = start_cluster_with_threshold_one();
+    let mut headers = build_headers(0, 2);
+    headers[1].claim_count = 1;
+    let submit_header = |index: usize, checkpoints: &[_]| {
+        let batch = build_batch(vec![build_checked_header(&headers[index], checkpoints)]);
+        let mut answers = cluster.run_client(cluster.call_leader(CHECKER, batch)).unwrap();
+        answers.remove(0).result.map(|reply| reply.value.inclusions[0].checkpoint)
+    };
+    let stored = submit_header(0, &[]).unwrap();
+    let mut missing = stored;
+    missing.checkpoint.time_ms += 1;
+    assert_eq!(submit_header(1, &[missing, stored]), Err(AggregatorError::UnconfirmedClaims));
+    submit_header(1, &[stored]).unwrap();
 }

@@ -4,6 +4,7 @@ mod clock;
 mod cluster;
 mod fixture;
 mod headers;
+mod held;
 mod pipeline;
 mod recovery;
 mod registry;

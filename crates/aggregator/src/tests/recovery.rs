@@ -98,7 +98,9 @@ fn a_sequencer_that_has_missed_a_loss_gets_no_header_of_its_version_certified() 
         [(0, Some(AggregatorError::LostHistory(registry_version)), 0), (1, None, 1)]
     {
         let mut calls = leader.verify_calls(vec![vec![attest_with(&header, &[0, 1], 1)]]);
-        calls[0].submission.checked_version = Some(RegistryVersion(checked_version));
+        calls[0].submission.origin = crate::submission::Origin::Checker {
+            checked_version: RegistryVersion(checked_version),
+        };
         let Decision::Reply(result) = leader.run_round(&calls).remove(0) else {
             panic!("the round has given no reply")
         };

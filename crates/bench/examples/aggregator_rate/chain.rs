@@ -1,26 +1,36 @@
 //! One chain's headers, submitted on an open-loop schedule in the way that a sequencer submits them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
+use buttonwood_checker::HeaderSubmitter;
 use buttonwood_messages::aggregator::{AggregatorError, AttestedHeader, SubmitHeaders};
+use buttonwood_messages::checker::CheckerReply;
+use buttonwood_messages::header_batch::{CheckedHeader, SubmissionResult};
 use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{Certificate, EpochHeader, Height, RegistryVersion, SecretKey};
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::FuturesOrdered;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::network::Network;
 
-// The limits of a sequencer. Each of its calls carries every uncertified header.
+/// The limit of a sequencer.
 const MAX_UNCERTIFIED_HEADERS: usize = 16;
-const MAX_CONCURRENT_CALLS: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After a step's last header is due.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(120);
 
+#[derive(Clone)]
+pub enum Route {
+    Checker(Arc<HeaderSubmitter>),
+    /// The chain's own connection, as under an attestation threshold above one.
+    Direct(AggregatorClient),
+}
+
 pub struct Chain {
-    pub client: AggregatorClient,
+    pub route: Route,
     pub key: SecretKey,
     pub latest_header: EpochHeader,
 }
@@ -31,14 +41,14 @@ pub struct Outcome {
     pub certificates: Vec<Certificate>,
     /// From each header's scheduled time until its certificate arrived.
     pub latencies: Vec<Duration>,
-    pub call_count: usize,
+    pub retry_count: usize,
 }
 
 impl Outcome {
     pub fn append(&mut self, other: Self) {
         self.certificates.extend(other.certificates);
         self.latencies.extend(other.latencies);
-        self.call_count += other.call_count;
+        self.retry_count += other.retry_count;
     }
 }
 
@@ -63,11 +73,11 @@ impl Chain {
         started_at: Instant,
         interval: Duration,
     ) -> impl Future<Output = anyhow::Result<Outcome>> + use<> {
-        let (client, chain) = (self.client.clone(), self.latest_header.chain);
+        let (route, chain) = (self.route.clone(), self.latest_header.chain);
         let get_due_time = move |index: usize| started_at + interval * index as u32;
         async move {
             let deadline = get_due_time(headers.len()) + DRAIN_TIMEOUT;
-            let result = timeout_at(deadline, run_calls(&client, &headers, get_due_time)).await;
+            let result = timeout_at(deadline, run_calls(&route, &headers, get_due_time)).await;
             let result = result.with_context(|| {
                 format!("chain {chain} has uncertified headers {DRAIN_TIMEOUT:?} after the step")
             })?;
@@ -76,51 +86,71 @@ impl Chain {
     }
 }
 
+impl Route {
+    /// Returns `None` without an answer.
+    async fn submit_header(&self, header: AttestedHeader) -> Option<SubmissionResult> {
+        let checked_version = RegistryVersion(0);
+        match self {
+            Self::Checker(submitter) => {
+                let (signed, attestation) = (header.signed, header.attestations[0]);
+                let header =
+                    CheckedHeader { signed, attestation, checked_version, checkpoints: Vec::new() };
+                match submitter.submit_header(header).await {
+                    Ok(CheckerReply::Answered { result, .. }) => Some(result),
+                    _ => None,
+                }
+            }
+            Self::Direct(client) => {
+                match client.call(SubmitHeaders { headers: vec![header], checked_version }).await {
+                    Err(AggregatorCallError::Refused(error)) => Some(Err(error)),
+                    result => result.ok().map(Ok),
+                }
+            }
+        }
+    }
+}
+
+/// Returns the certificate, and the number of retries.
+async fn certify_header(
+    route: &Route,
+    attested: &AttestedHeader,
+) -> anyhow::Result<(Certificate, usize)> {
+    use AggregatorError::{NotLeader, NotNextHeader, Overloaded};
+    let mut retry_count = 0;
+    loop {
+        match route.submit_header(attested.clone()).await {
+            Some(Ok(mut reply)) => {
+                let inclusion = reply.value.inclusions.pop().context("the reply is empty")?;
+                let header = attested.signed.header.clone();
+                return Ok((Certificate { header, inclusion }, retry_count));
+            }
+            None | Some(Err(Overloaded | NotLeader { .. } | NotNextHeader { .. })) => {}
+            Some(Err(error)) => bail!(error),
+        }
+        retry_count += 1;
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
 async fn run_calls(
-    client: &AggregatorClient,
+    route: &Route,
     headers: &[AttestedHeader],
     get_due_time: impl Fn(usize) -> Instant,
-) -> Result<Outcome, AggregatorError> {
-    let call_aggregator = async |first_index: usize, end_index: usize| {
-        let headers = headers[first_index..end_index].to_vec();
-        let result =
-            client.call(SubmitHeaders { headers, checked_version: RegistryVersion(0) }).await;
-        if result.is_err() {
-            sleep(RETRY_INTERVAL).await;
-        }
-        (first_index, result)
-    };
-    let (mut outcome, mut calls) = (Outcome::default(), FuturesUnordered::new());
-    let (mut due_count, mut submitted_count) = (0, 0);
+) -> anyhow::Result<Outcome> {
+    let (mut outcome, mut calls) = (Outcome::default(), FuturesOrdered::new());
     while outcome.certificates.len() < headers.len() {
-        let certified_count = outcome.certificates.len();
-        let max_due_count = headers.len().min(certified_count + MAX_UNCERTIFIED_HEADERS);
-        while due_count < max_due_count && get_due_time(due_count) <= Instant::now() {
-            due_count += 1;
-        }
-        let max_calls = if submitted_count < due_count { MAX_CONCURRENT_CALLS } else { 1 };
-        if certified_count < due_count && calls.len() < max_calls {
-            calls.push(call_aggregator(certified_count, due_count));
-            submitted_count = due_count;
-            outcome.call_count += 1;
-        }
+        let next_index = outcome.certificates.len() + calls.len();
+        let may_submit = next_index < headers.len() && calls.len() < MAX_UNCERTIFIED_HEADERS;
         tokio::select! {
-            () = sleep_until(get_due_time(due_count)), if due_count < max_due_count => {}
-            Some((first_index, result)) = calls.next() => match result {
-                Ok(reply) => {
-                    let inclusions = (first_index..due_count).zip(reply.value.inclusions);
-                    for (index, inclusion) in inclusions.skip(certified_count - first_index) {
-                        let header = headers[index].signed.header.clone();
-                        outcome.certificates.push(Certificate { header, inclusion });
-                        outcome.latencies.push(get_due_time(index).elapsed());
-                    }
-                }
-                // The other call has overtaken this one.
-                Err(_) if first_index < certified_count => {}
-                Err(AggregatorCallError::Refused(AggregatorError::Overloaded | AggregatorError::NotLeader { .. })) => {}
-                Err(AggregatorCallError::Refused(error)) => return Err(error),
-                Err(AggregatorCallError::Unreachable(_) | AggregatorCallError::MismatchedReply) => {}
-            },
+            () = sleep_until(get_due_time(next_index)), if may_submit => {
+                calls.push_back(certify_header(route, &headers[next_index]));
+            }
+            Some(result) = calls.next() => {
+                let (certificate, retry_count) = result?;
+                outcome.latencies.push(get_due_time(outcome.certificates.len()).elapsed());
+                outcome.certificates.push(certificate);
+                outcome.retry_count += retry_count;
+            }
         }
     }
     Ok(outcome)

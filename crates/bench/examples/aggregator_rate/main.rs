@@ -1,5 +1,5 @@
 //! Finds the highest rate of certificates that three aggregator processes hold, while this program
-//! acts as every chain and as a checker. See `docs/performance.md`.
+//! acts as every chain and as the checkers. See `docs/performance.md`.
 
 mod chain;
 mod network;
@@ -29,6 +29,9 @@ struct Arguments {
     executable: PathBuf,
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     chain_count: u32,
+    /// The connections on which checkers submit batches. With 0, each chain has a connection of its own.
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(..=16))]
+    submitter_count: u8,
     /// The first step's headers a second, and the increase with each step
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     rate_step: u32,
@@ -75,20 +78,25 @@ async fn offer_headers(
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { executable, chain_count, rate_step, step_count, step_duration_s } =
-        Arguments::parse();
+    let Arguments {
+        executable,
+        chain_count,
+        submitter_count,
+        rate_step,
+        step_count,
+        step_duration_s,
+    } = Arguments::parse();
     let network = Network::start(executable.canonicalize()?, chain_count).await?;
-    let mut chains = network.load_chains()?;
+    let mut chains = network.load_chains(submitter_count.into())?;
     offer_headers(&network, &mut chains, chain_count, WARM_UP_DURATION).await?;
-    println!("headers/s   p50 ms   p99 ms   headers a call   cores: leader, followers");
+    println!("headers/s   p50 ms   p99 ms   retries   cores: leader, followers");
     let (duration, mut highest_rate) = (Duration::from_secs(step_duration_s), 0);
     for rate in (1..=step_count).map(|step| step * rate_step) {
         let (outcome, cores) = offer_headers(&network, &mut chains, rate, duration).await?;
-        let Outcome { latencies, call_count, .. } = outcome;
+        let Outcome { latencies, retry_count, .. } = outcome;
         let [p50, p99] = [50, 99].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
         let [p50_ms, p99_ms] = [p50, p99].map(|latency| latency.as_millis());
-        let call_size = latencies.len() as f64 / call_count as f64;
-        println!("{rate:9} {p50_ms:8} {p99_ms:8} {call_size:16.1}   {cores:.2?}");
+        println!("{rate:9} {p50_ms:8} {p99_ms:8} {retry_count:9}   {cores:.2?}");
         if p99 > MAX_P99 {
             break;
         }

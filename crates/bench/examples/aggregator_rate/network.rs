@@ -1,9 +1,11 @@
 //! A generated network of which only the aggregator's replicas run.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use buttonwood_checker::HeaderSubmitter;
 use buttonwood_deployment::{
     ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
     generate_network, list_replicas,
@@ -19,7 +21,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
-use crate::chain::Chain;
+use crate::chain::{Chain, Route};
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -48,8 +50,12 @@ impl Network {
         Ok(Self { cluster, registry, checker_key, _directory: directory })
     }
 
-    /// Each chain has the credential of its first replica, and so a connection of its own.
-    pub fn load_chains(&self) -> anyhow::Result<Vec<Chain>> {
+    /// Without submitters, each chain calls with the credential of its first replica.
+    pub fn load_chains(&self, submitter_count: usize) -> anyhow::Result<Vec<Chain>> {
+        let checker = self.cluster.get_deployment().load_node(NodeId::Checker(0))?;
+        let start_submitter =
+            |_| Arc::new(HeaderSubmitter::start(create_client_context(&checker).aggregator));
+        let submitters = Vec::from_iter((0..submitter_count).map(start_submitter));
         let runtime = Handle::current();
         let load_chain = |index| {
             let _guard = runtime.enter();
@@ -61,7 +67,10 @@ impl Network {
                 signed.record.node == own_id || signed.record.node.get_chain().is_none()
             });
             Ok(Chain {
-                client: create_client_context(&node).aggregator,
+                route: match (index as usize).checked_rem(submitter_count) {
+                    Some(index) => Route::Checker(submitters[index].clone()),
+                    None => Route::Direct(create_client_context(&node).aggregator),
+                },
                 latest_header: node.genesis.chains[index as usize].first_header.clone(),
                 key: node.signing_keys.remove(0),
             })

@@ -25,6 +25,8 @@ pub(super) enum Peers {
     Checkers,
     Relayers,
     Aggregator,
+    /// The aggregator, and the checkers that pass on its answers.
+    Hub,
 }
 
 impl From<LostPeers> for Peers {
@@ -50,8 +52,9 @@ impl Peers {
             Self::AllButClients => !matches!(peer, NodeId::Gateway(_)),
             Self::Checkers => matches!(peer, NodeId::Checker(_)),
             Self::Relayers => matches!(peer, NodeId::Relayer(_)),
-            Self::Aggregator if is_aggregator(node) => !is_same_group,
+            Self::Aggregator | Self::Hub if is_aggregator(node) => !is_same_group,
             Self::Aggregator => is_aggregator(peer),
+            Self::Hub => is_aggregator(peer) || matches!(peer, NodeId::Checker(_)),
         }
     }
 
@@ -76,13 +79,13 @@ fn list_proxied_peers(action: FaultAction) -> Vec<Peers> {
     match action {
         PartitionChain { mode: PartitionMode::WholeChain, .. } => vec![Peers::OutsideGroup],
         PartitionChain { mode: PartitionMode::SequencerOnly, .. } => vec![Peers::AllButClients],
-        PartitionChain { mode: PartitionMode::AggregatorReplies, .. } => vec![Peers::Aggregator],
+        PartitionChain { mode: PartitionMode::AggregatorReplies, .. } => vec![Peers::Hub],
         IsolateLeader { peers } => vec![peers.into()],
         ReplaceReplica { .. } => vec![Peers::All],
         KillSequencer { step: Some(step), .. } | PauseSequencer { step: Some(step), .. } => {
             match step {
                 PipelineStep::BeforeCommit => vec![Peers::SameGroup],
-                _ => vec![Peers::Checkers, Peers::Aggregator],
+                _ => vec![Peers::Hub],
             }
         }
         _ => Vec::new(),
@@ -186,7 +189,7 @@ impl Injection<'_> {
             PartitionMode::AggregatorReplies if is_aggregator => {
                 cut_target(Peers::Aggregator, Direction::Outbound)
             }
-            PartitionMode::AggregatorReplies => cut_target(Peers::Aggregator, Direction::Inbound),
+            PartitionMode::AggregatorReplies => cut_target(Peers::Hub, Direction::Inbound),
             PartitionMode::SequencerOnly => {
                 return self.isolate_leaders(Peers::AllButClients, direction).await;
             }

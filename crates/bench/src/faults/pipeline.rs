@@ -159,8 +159,10 @@ impl Injection<'_> {
         let (peers, direction) = match step {
             PipelineStep::BeforeCommit => (Peers::SameGroup, Direction::Outbound),
             PipelineStep::AfterCommit => (Peers::Checkers, Direction::Outbound),
-            PipelineStep::AfterAttestation => (Peers::Aggregator, Direction::Outbound),
-            PipelineStep::AfterCertification => (Peers::Aggregator, Direction::Inbound),
+            // Holding a checker's headers would stop other chains too.
+            PipelineStep::AfterAttestation | PipelineStep::AfterCertification => {
+                (Peers::Hub, Direction::Inbound)
+            }
         };
         let claim_count = bundles.len() as u32;
         for _ in 0..MAX_ATTEMPTS {
@@ -258,7 +260,8 @@ impl Observer<'_> {
             PipelineStep::AfterCommit => self.wait_for_stragglers().await?,
             PipelineStep::AfterAttestation => {
                 let committed_count = self.wait_for_stragglers().await?;
-                while !self.is_attested_since(passed_sequence) || hold.list_held_sizes().is_empty()
+                while !self.has_sent_witness_since(passed_sequence)
+                    || hold.list_held_sizes().is_empty()
                 {
                     self.wait_for_next_poll().await?;
                 }
@@ -327,16 +330,9 @@ impl Observer<'_> {
         Some(heights.into_iter().filter(|height| *height <= view.header.height).count())
     }
 
-    /// Returns whether the sequencer has sent a witness after `sequence`, and has the answer to its
-    /// last one.
-    fn is_attested_since(&self, sequence: u64) -> bool {
-        let find_last_message = |direction| {
-            let is_leader = |party: Party| party.node == self.leader;
-            self.injection
-                .get_proxies()
-                .find_last_message(|flow| Peers::Checkers.matches_flow(is_leader, direction, flow))
-        };
-        let last_witness = find_last_message(Direction::Outbound);
-        last_witness > Some(sequence) && find_last_message(Direction::Inbound) > last_witness
+    fn has_sent_witness_since(&self, sequence: u64) -> bool {
+        let is_leader = |party: Party| party.node == self.leader;
+        let is_witness = |flow| Peers::Checkers.matches_flow(is_leader, Direction::Outbound, flow);
+        self.injection.get_proxies().find_last_message(is_witness) > Some(sequence)
     }
 }

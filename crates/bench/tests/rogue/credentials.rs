@@ -160,7 +160,7 @@ async fn check_submissions_for_another_chain(deployment: &Deployment) {
     let input = EpochInput::default();
     let (epoch, previous) = state.execute(&input, &buttonwood_merkle::map::NoSource).unwrap();
     let witness = encode(&Witness::new(previous, input)).into();
-    let request = CheckWitness { minimum_registry_version: RegistryVersion(0), witness };
+    let request = CheckWitness { minimum_registry_version: RegistryVersion(0), witness }.into();
     let check_as = async |node| {
         let checker = RpcClient::<CheckerService>::new(
             &create_endpoint(deployment, node),
@@ -168,7 +168,7 @@ async fn check_submissions_for_another_chain(deployment: &Deployment) {
         );
         checker.call(&request, TIMEOUT).await.unwrap()
     };
-    let attestations = vec![check_as(VICTIM).await.unwrap()];
+    let attestations = vec![check_as(VICTIM).await.unwrap().into_attestation().unwrap()];
     let Err(CheckError::InvalidWitness { cause, .. }) = check_as(INTRUDER).await else {
         panic!("attested")
     };

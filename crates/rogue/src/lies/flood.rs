@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::SubmitHeaders;
-use buttonwood_messages::checker::{CheckWitness, CheckerService};
+use buttonwood_messages::checker::{CheckWitness, CheckerRequest, CheckerService};
 use buttonwood_node::AggregatorCallError;
 use buttonwood_protocol::limits::{MAX_EPOCH_EXITS, MAX_UNSTORED_EPOCHS, MAX_WITNESS_BYTES};
 use buttonwood_protocol::{EpochHeader, Height, RegistryVersion, encode};
@@ -29,9 +29,11 @@ impl Liar {
         let mut huge_witness = epoch.witness.clone();
         let withdrawals = &mut huge_witness.input.withdrawals;
         withdrawals.resize(MAX_EPOCH_EXITS, withdrawals[withdrawals.len() - 1]);
-        let build_request = |witness: Vec<u8>| CheckWitness {
-            minimum_registry_version: RegistryVersion(0),
-            witness: witness.into(),
+        let build_request = |witness: Vec<u8>| {
+            CheckerRequest::from(CheckWitness {
+                minimum_registry_version: RegistryVersion(0),
+                witness: witness.into(),
+            })
         };
         let huge_requests =
             [encode(&huge_witness), vec![0xff; MAX_WITNESS_BYTES]].map(build_request);
@@ -94,7 +96,7 @@ impl Liar {
 
 async fn flood_checker(
     checker: &RpcClient<CheckerService>,
-    requests: &[CheckWitness],
+    requests: &[CheckerRequest],
     refusal_count: &AtomicU64,
 ) -> Result<Infallible, RogueError> {
     loop {

@@ -98,7 +98,7 @@ impl Liar {
                 NodeId::Checker(_) => {
                     let (minimum_registry_version, witness) =
                         (RegistryVersion(0), Default::default());
-                    let request = CheckWitness { minimum_registry_version, witness };
+                    let request = CheckWitness { minimum_registry_version, witness }.into();
                     repeat_calls::<CheckerService>(endpoint, node, request, deadline).boxed()
                 }
                 NodeId::Replica { group: GroupId::Aggregator, .. } => {

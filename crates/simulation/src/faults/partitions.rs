@@ -89,9 +89,15 @@ impl FaultInjector<'_> {
             list_replicas(GroupId::Aggregator),
             [CLIENTS, GATEWAYS].concat(),
         ];
-        let others = self.cluster.list_machines(&choose(&mut self.random, &steps));
+        let others = choose(&mut self.random, &steps);
         let machine = self.cluster.get_machine(leader);
-        self.separate_machines(vec![machine], others);
+        let mut senders = vec![machine];
+        if others == steps[1] {
+            // Some or all checkers, which submit the headers.
+            let checkers = self.cluster.list_machines(&steps[0]).into_iter();
+            senders.extend(checkers.filter(|_| self.random.random_ratio(2, 3)));
+        }
+        self.separate_machines(senders, self.cluster.list_machines(&others));
         self.run_up_to(800);
         let failure = self.draw_failure();
         match self.random.random_range(0..3) {

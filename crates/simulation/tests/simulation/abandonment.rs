@@ -1,19 +1,23 @@
 //! A chain commits a claim under a checkpoint that a stolen aggregator key has forged, and the
 //! operator then rotates that key.
 
+use std::sync::Arc;
+
+use buttonwood_checker::HeaderSubmitter;
 use buttonwood_messages::aggregator::GetNetworkStatus;
 use buttonwood_messages::chain::{
     ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, GetBalances, SubmitClaim,
     SubmitOperations,
 };
-use buttonwood_messages::checker::{CheckError, CheckWitness, CheckerService};
+use buttonwood_messages::checker::{CheckError, CheckerRequest, CheckerService, HeaderSubmission};
+use buttonwood_messages::header_batch::CheckedHeader;
 use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
-use buttonwood_messages::recovery::{ConfirmCheckpoints, Halt};
+use buttonwood_messages::recovery::Halt;
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Amount, Attestation, CheckerId, ClaimBundle, ClaimMode, GroupId, Height, NodeId,
-    Output, SignedOperation, Witness, verify_witness,
+    Output, SignedHeader, SignedOperation, Witness, verify_witness,
 };
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::{
@@ -192,9 +196,10 @@ fn an_empty_replica_catches_up_past_abandoned_epochs() {
 fn start_signature_only_checker(context: NodeContext) {
     let endpoint = context.endpoint.clone();
     let NodeId::Checker(index) = endpoint.get_node_id() else { unreachable!() };
-    let check_witness = move |_, request: CheckWitness| {
+    let submitter = Arc::new(HeaderSubmitter::start(context.aggregator.clone()));
+    let check_witness = move |_, CheckerRequest { check: request, submission, .. }| {
         let (cache, key) = (context.registry.clone(), derive_key("checker", index.into()));
-        let aggregator = context.aggregator.clone();
+        let submitter = submitter.clone();
         async move {
             let version = request.minimum_registry_version;
             let registry = cache.fetch_version(version).await;
@@ -202,14 +207,19 @@ fn start_signature_only_checker(context: NodeContext) {
             let (network, registry_version) = (registry.get_network(), registry.get_version());
             match verify_witness(&registry, &Witness::from_bytes(&request.witness).unwrap()) {
                 Ok(header) => {
-                    let hash = header.compute_hash();
-                    let (chain, header_hash) = (header.chain, Some(hash));
-                    if header.claim_count > 0 {
-                        let call =
-                            ConfirmCheckpoints { chain, checkpoints: Vec::new(), header_hash };
-                        aggregator.call(call).await.unwrap();
-                    }
-                    Ok(Attestation::sign(&hash, CheckerId(index), registry_version, network, &key))
+                    let (hash, checker) = (header.compute_hash(), CheckerId(index));
+                    let attestation =
+                        Attestation::sign(&hash, checker, registry_version, network, &key);
+                    let HeaderSubmission { signature, checked_version } = submission.unwrap();
+                    let (signed, checkpoints) = (SignedHeader { header, signature }, Vec::new());
+                    submitter
+                        .submit_header(CheckedHeader {
+                            signed,
+                            attestation,
+                            checked_version,
+                            checkpoints,
+                        })
+                        .await
                 }
                 Err(error) => {
                     Err(CheckError::InvalidWitness { registry_version, cause: error.to_string() })
@@ -258,13 +268,15 @@ fn a_forged_claim_halts_the_aggregator_until_the_rotation_and_is_never_credited(
 fn a_delayed_submission_of_an_abandoned_header_is_no_equivocation() {
     let (mut cluster, sequencer, bundle) = prepare_forgery(3, Some(start_signature_only_checker));
     let height = read_certified_height(&mut cluster, DESTINATION);
-    block_links(&mut cluster, &[sequencer], &list_replicas(GroupId::Aggregator));
+    // The destination's first checker holds the submission.
+    block_links(&mut cluster, &[NodeId::Checker(1)], &list_replicas(GroupId::Aggregator));
+    block_links(&mut cluster, &[sequencer], &[NodeId::Checker(0)]);
     commit_request(&mut cluster, SubmitClaim { bundle });
     cluster.simulation.set_paused(cluster.get_machine(sequencer), true);
     let checkers = cluster.list_machines(&cluster.list_checkers());
     checkers.iter().for_each(|machine| cluster.simulation.set_paused(*machine, true));
     rotate_key(&mut cluster);
-    checkers.iter().for_each(|machine| cluster.simulation.set_paused(*machine, false));
+    cluster.simulation.set_paused(checkers[0], false);
     wait_for_certificate_above(&mut cluster, height);
 
     cluster.simulation.heal_network();
@@ -274,6 +286,7 @@ fn a_delayed_submission_of_an_abandoned_header_is_no_equivocation() {
     });
     assert!(status.refusal.unwrap().contains("another header is certified"));
     assert_eq!(status.equivocation, None);
+    cluster.simulation.set_paused(checkers[1], false);
     cluster.simulation.set_paused(cluster.get_machine(sequencer), false);
     settle_and_check(&mut cluster);
 }
@@ -281,7 +294,8 @@ fn a_delayed_submission_of_an_abandoned_header_is_no_equivocation() {
 #[test]
 fn an_epoch_that_was_certified_before_the_rotation_is_kept_although_the_reply_was_lost() {
     let (mut cluster, sequencer, bundle) = prepare_forgery(4, Some(start_signature_only_checker));
-    block_links(&mut cluster, &list_replicas(GroupId::Aggregator), &list_replicas(GROUP));
+    let hub = list_hub_nodes(&cluster);
+    block_links(&mut cluster, &hub, &list_replicas(GROUP));
     commit_request(&mut cluster, SubmitClaim { bundle });
     let height = read_status(&mut cluster, sequencer).committed_height;
     assert_eq!(read_certified_height(&mut cluster, DESTINATION), height);

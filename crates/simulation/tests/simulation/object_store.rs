@@ -436,7 +436,11 @@ fn a_chain_returns_to_a_cut_in_cold_history_once_the_store_answers() {
 #[test]
 #[should_panic(expected = "an exit on the source's disks waits for the object store")]
 fn known_issue_r19_uncredited_exit_in_a_failed_store_blocks_no_later_exit() {
-    let mut cluster = start_cluster(1);
+    (1..=4).for_each(credit_exits_behind_one_in_a_failed_store);
+}
+
+fn credit_exits_behind_one_in_a_failed_store(seed: u64) {
+    let mut cluster = start_cluster(seed);
     let machines = cluster.list_machines(&list_replicas(GroupId::Chain(DESTINATION)));
     machines.iter().for_each(|it| cluster.simulation.fail_machine(*it, Failure::PowerLoss));
     let send_exit = |cluster: &mut Cluster| withdraw(cluster, 1, 1).1.get_exits()[0].position;

@@ -50,8 +50,15 @@ fn block_step(cluster: &mut Cluster, sequencer: NodeId, step: Step) {
     let (sources, destinations) = match step {
         Step::BeforeCommit => (vec![sequencer], list_replicas(GROUP)),
         Step::AfterCommit => (vec![sequencer], cluster.list_checkers()),
-        Step::AfterAttestation => (vec![sequencer], aggregators),
-        Step::AfterCertification => (aggregators, vec![sequencer]),
+        Step::AfterAttestation => {
+            // The header stays between the chain's first checker and the aggregator.
+            let other_checker = cluster.get_machine(NodeId::Checker(0));
+            cluster.simulation.block_links(&[cluster.get_machine(sequencer)], &[other_checker]);
+            (vec![NodeId::Checker(1)], aggregators)
+        }
+        Step::AfterCertification => {
+            ([aggregators, cluster.list_checkers()].concat(), vec![sequencer])
+        }
         Step::BeforeReplyArrives => (vec![sequencer], vec![GATEWAY]),
     };
     let (sources, destinations) =

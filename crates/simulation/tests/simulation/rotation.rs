@@ -94,6 +94,13 @@ fn rotate_under_load(
     withdraw(&mut cluster, ClaimMode::Automatic);
     cluster.simulation.run_for(SECOND / 2);
     cluster.simulation.heal_network();
+    // The chain hears from the checkers first.
+    let aggregator = list_replicas(GroupId::Aggregator);
+    if peers.contains(&aggregator[0]) {
+        block_destination(&mut cluster, &aggregator, direction);
+        cluster.simulation.run_for(SECOND);
+        cluster.simulation.heal_network();
+    }
     cluster.simulation.run_for(2 * SECOND);
     workload.finish(&mut cluster);
 
@@ -142,7 +149,7 @@ fn unattested_epochs_are_certified_after_a_key_rotation() {
 #[test]
 fn a_chain_that_learns_of_a_key_rotation_after_the_checkers_certifies_its_epochs() {
     for direction in [Direction::Outbound, Direction::Both] {
-        let outcome = rotate_under_load(2, direction, |_| list_replicas(GroupId::Aggregator));
+        let outcome = rotate_under_load(2, direction, list_hub_nodes);
         assert!(count_epochs_with_old_claims(&outcome, RegistryVersion(0)) > 0);
     }
 }
@@ -199,7 +206,8 @@ fn a_forged_checkpoint_is_a_final_error_and_an_unreachable_aggregator_a_retriabl
     }
 
     for direction in [Direction::Outbound, Direction::Both] {
-        block_destination(&mut cluster, &list_replicas(GroupId::Aggregator), direction);
+        let hub = list_hub_nodes(&cluster);
+        block_destination(&mut cluster, &hub, direction);
         assert_eq!(claim_once(&mut cluster, &bundle), Err(ErrorCode::Unavailable));
     }
     cluster.simulation.heal_network();

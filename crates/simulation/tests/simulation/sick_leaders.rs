@@ -1,6 +1,9 @@
 //! Failures of one machine that must cost no chain its deadline, with no operator action.
 
-use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};
+use buttonwood_chain::EpochCadence;
+use buttonwood_protocol::{
+    ChainId, ClaimMode, GroupId, NodeId, RegistryChange, RegistryVersion, TokenId, TokenListing,
+};
 use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
 use buttonwood_simulation::{Cluster, Configuration, Task, Workload};
 use buttonwood_transport::testing::list_replicas;
@@ -91,6 +94,14 @@ fn a_leader_whose_disk_stalls_hands_over_for_as_long_as_it_lasts() {
 
 /// Cuts the leader of `group` off from the nodes that `is_cut` selects, in an idle network.
 fn cut_leader_off(group: GroupId, is_cut: fn(&NodeId) -> bool) {
+    cut_leader_off_before(group, is_cut, |_| {});
+}
+
+fn cut_leader_off_before(
+    group: GroupId,
+    is_cut: fn(&NodeId) -> bool,
+    next_action: fn(&mut Cluster),
+) {
     let mut cluster = start_cluster();
     let leader = cluster.wait_for_leader(group);
     let mut nodes = cluster.list_servers();
@@ -99,6 +110,7 @@ fn cut_leader_off(group: GroupId, is_cut: fn(&NodeId) -> bool) {
     nodes.retain(is_cut);
     assert!(!nodes.is_empty());
     cut_links(&mut cluster, &[leader], &nodes);
+    next_action(&mut cluster);
     assert_deadlines_met(&mut cluster, &format!("{leader} without {nodes:?}"));
     assert_ne!(cluster.wait_for_leader(group), leader);
     cluster.run_as_operator("withdrawing", |client| async move {
@@ -108,9 +120,32 @@ fn cut_leader_off(group: GroupId, is_cut: fn(&NodeId) -> bool) {
     assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
 }
 
+/// Its certificates come through a checker, so it needs the aggregator only for the registry.
 #[test]
 fn a_sequencer_that_alone_cannot_reach_the_aggregator_hands_over() {
-    cut_leader_off(GroupId::Chain(SOURCE), |node| node.get_group() == Some(GroupId::Aggregator));
+    let is_aggregator = |node: &NodeId| node.get_group() == Some(GroupId::Aggregator);
+    cut_leader_off_before(GroupId::Chain(SOURCE), is_aggregator, |cluster| {
+        cluster.run_as_operator("listing a token", |client| async move {
+            let listing = TokenListing::new_indivisible(TokenId { issuer: SOURCE, index: 1 });
+            client.update_registry(RegistryVersion(1), RegistryChange::ListToken(listing)).await;
+        });
+    });
+}
+
+/// No certificate is late, but between two slots the sequencer needs the aggregator for the time.
+#[test]
+fn a_fixed_cadence_sequencer_that_alone_cannot_reach_the_aggregator_hands_over() {
+    let mut configuration = Configuration::new(1);
+    configuration.chains[SOURCE.0 as usize].epoch_cadence = EpochCadence::Fixed;
+    let mut cluster = Cluster::start(configuration);
+    // The second receipt marks the start of a slot.
+    (0..2).for_each(|_| _ = measure_withdrawal_ms(&mut cluster, 1));
+    let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+    cut_links(&mut cluster, &[leader], &list_replicas(GroupId::Aggregator));
+    cluster.simulation.run_for(5 * SECOND);
+    let delay_ms = measure_withdrawal_ms(&mut cluster, 1);
+    assert!(delay_ms < 10_000, "{delay_ms} ms");
+    assert_ne!(cluster.wait_for_leader(GroupId::Chain(SOURCE)), leader);
 }
 
 #[test]

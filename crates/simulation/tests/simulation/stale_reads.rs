@@ -17,16 +17,17 @@ use futures::TryFutureExt;
 
 use crate::support::*;
 
-/// Commits a withdrawal on the source while `list_sources` cannot send to it.
-fn commit_while_blocked(list_sources: fn(&Cluster) -> Vec<NodeId>) -> (Cluster, SignedOperation) {
+/// Commits a withdrawal on the source while `list_links` blocks the links from its first to its second nodes.
+fn commit_while_blocked(
+    list_links: fn(&Cluster) -> [Vec<NodeId>; 2],
+) -> (Cluster, SignedOperation) {
     let mut cluster = Cluster::start(Configuration::new(1));
     let signed = cluster.run_as_operator("withdrawing", |client| async move {
         client.submit_operations(vec![sign_withdrawal(&client, 1, ClaimMode::Manual)]).await;
         sign_withdrawal(&client, 1, ClaimMode::Manual)
     });
-    let sources = cluster.list_machines(&list_sources(&cluster));
-    let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
-    cluster.simulation.block_links(&sources, &replicas);
+    let [sources, destinations] = list_links(&cluster).map(|nodes| cluster.list_machines(&nodes));
+    cluster.simulation.block_links(&sources, &destinations);
     let operations = vec![signed.clone()];
     cluster.spawn_task(NodeId::Operator, |client| async move {
         client.submit_operations(operations).await
@@ -76,7 +77,9 @@ fn read_certification(
 
 #[test]
 fn no_read_shows_an_epoch_as_uncertified_after_the_aggregator_has_shown_it_certified() {
-    let (mut cluster, signed) = commit_while_blocked(|_| list_replicas(GroupId::Aggregator));
+    let (mut cluster, signed) = commit_while_blocked(|cluster| {
+        [list_hub_nodes(cluster), list_replicas(GroupId::Chain(SOURCE))]
+    });
     let height = read_certified_height(&mut cluster, SOURCE);
     let sequencer = cluster.wait_for_leader(GroupId::Chain(SOURCE));
     assert!(read_status(&mut cluster, sequencer).certified_height < height);
@@ -90,7 +93,9 @@ fn no_read_shows_an_epoch_as_uncertified_after_the_aggregator_has_shown_it_certi
 
 #[test]
 fn reads_do_not_wait_for_an_epoch_that_no_checker_has_attested() {
-    let (mut cluster, signed) = commit_while_blocked(Cluster::list_checkers);
+    let (mut cluster, signed) = commit_while_blocked(|cluster| {
+        [list_replicas(GroupId::Chain(SOURCE)), cluster.list_checkers()]
+    });
     let height = read_certified_height(&mut cluster, SOURCE).next();
     let expected = [false, true, false, false, false].map(Ok);
     assert_eq!(read_certification(&mut cluster, &signed, height), expected);

@@ -74,6 +74,11 @@ pub fn read_certified_height(cluster: &mut Cluster, chain: ChainId) -> Height {
     })
 }
 
+/// Lists the nodes through which a chain can hear from the aggregator.
+pub fn list_hub_nodes(cluster: &Cluster) -> Vec<NodeId> {
+    [list_replicas(GroupId::Aggregator), cluster.list_checkers()].concat()
+}
+
 /// Accepts a restored aggregator's loss, as the registry's first change.
 pub async fn accept_loss(client: &Client) {
     client.accept_loss(derive_key("aggregator", 1).get_public_key()).await;
