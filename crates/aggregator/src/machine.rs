@@ -5,7 +5,7 @@ use std::sync::Arc;
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
 use buttonwood_protocol::Genesis;
-use buttonwood_replication::StateMachine;
+use buttonwood_replication::{AppliedMark, CheckpointMark, StateMachine};
 use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
 use tokio::sync::watch;
@@ -130,6 +130,15 @@ impl StateMachine for Machine {
             }
         }
         is_applied
+    }
+
+    fn get_applied_mark(&self) -> Option<AppliedMark> {
+        let latest = self.state.get_latest_checkpoint()?;
+        Some(AppliedMark::Checkpoint(CheckpointMark {
+            sequence: latest.sequence,
+            time_ms: latest.time_ms,
+            certified_heights: self.state.build_recovery_status().certified_heights,
+        }))
     }
 
     /// Every command that makes a checkpoint.

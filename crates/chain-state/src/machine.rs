@@ -14,7 +14,7 @@ use buttonwood_protocol::{
     Address, Amount, BalanceTree, ChainGenesis, ChainId, ChainState, EpochHeader, Gap, Hash,
     Height, Ledger, LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, encode,
 };
-use buttonwood_replication::StateMachine;
+use buttonwood_replication::{AppliedMark, StateMachine};
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
@@ -272,6 +272,10 @@ impl StateMachine for ChainMachine {
                 .prepared_epochs
                 .upgrade()
                 .is_some_and(|epochs| epochs.is_next_and_small(command))
+    }
+
+    fn get_applied_mark(&self) -> Option<AppliedMark> {
+        Some(AppliedMark::Epoch(self.get_header().height))
     }
 
     fn find_offload_limit(&self, store: &Store) -> u64 {

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use self::zone_report::describe_zone_losses;
+use crate::archive_status::fetch_archive_report;
 use crate::arguments::GlobalOptions;
 use crate::backup::{back_up_network, verify_network_backup};
 use crate::failure::{Failure, FailureClass};
@@ -273,6 +274,11 @@ fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure>
     }
     let topology = Topology::read(topology_file)?;
     let (hosts, zone_model) = (topology.hosts.clone(), ZoneModel::new(&topology));
+    if topology.spec.object_store.is_some() && !topology.spec.has_archiver() {
+        print_notice(
+            "the network has no archiver, because credentials_directory lacks archiver.toml",
+        );
+    }
     Deployment::remove_incomplete(root)?;
     let deployment = topology.generate(root).map_err(Failure::from_admin_error)?;
     let hosts = hosts.iter().map(|host| {
@@ -334,6 +340,9 @@ async fn get_status(
         problems.extend(host_problems.into_iter().take(MAX_LISTED_PROBLEMS));
     }
     let mut report = json!({ "hosts": hosts, "problems": problems });
+    if let Some(archive) = fetch_archive_report(deployment).await {
+        report["archive"] = archive.fields;
+    }
     if let Some(zone_losses) = zone_losses {
         report["zone_losses"] = zone_losses;
     }

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod amounts;
+mod archive_status;
 mod arguments;
 mod audit;
 mod backup;

@@ -15,8 +15,10 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
+use crate::archive_status::fetch_archive_report;
 use crate::arguments::GlobalOptions;
-use crate::connection::connect;
+use crate::connection::{connect, open_deployment};
+use crate::devnet::Devnet;
 use crate::failure::{Failure, FailureClass};
 use crate::output::Printer;
 
@@ -75,7 +77,14 @@ pub async fn run_command(
         lag_ms: health.get_lag_ms(status),
         problems: health.list_problems(status),
     }));
-    let report = describe_status(client, &health, &rows);
+    let mut report = describe_status(client, &health, &rows);
+    let archive = match open_deployment(options, Devnet::open) {
+        Ok(deployment) if deployment.get_network_id() == client.get_network_id() => {
+            fetch_archive_report(&deployment).await
+        }
+        _ => None,
+    };
+    archive.iter().for_each(|archive| report["archive"] = archive.fields.clone());
     rows.sort_by_key(|row| (row.problems.is_empty(), row.get_worst_kind()));
 
     let is_faulty =
@@ -95,7 +104,8 @@ pub async fn run_command(
     match failure {
         Some(failure) if printer.is_json => Err(failure.with_partial_report(report)),
         failure => {
-            let lines = render_status(client, &health, &rows, &arguments);
+            let mut lines = render_status(client, &health, &rows, &arguments);
+            lines.splice(3..3, archive.map(|archive| format!("log archive: {}", archive.summary)));
             // A cause comes from a member's server, which must not control the terminal.
             let lines = lines.iter().map(|line| line.trim_end().replace(char::is_control, " "));
             printer.print_line(&Vec::from_iter(lines).join("\n"), &report)?;

@@ -242,6 +242,7 @@ pub(crate) fn build_config(
         checker: matches!(node, NodeId::Checker(_)).then(|| settings.checker.clone()),
         relayer: matches!(node, NodeId::Relayer(_)).then(|| settings.relayer.clone()),
         gateway: matches!(node, NodeId::Gateway(_)).then(|| settings.gateway.clone()),
+        archiver: (node == NodeId::Archiver).then_some(settings.archiver),
     };
     config.enable_default_tls();
     config

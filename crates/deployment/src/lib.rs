@@ -28,6 +28,7 @@ mod spec;
 mod topology;
 
 pub use admin::{Publication, RegistryAdmin};
+pub use buttonwood_archiver::{ArchiveStatus, ArchiverSettings, fetch_archive_status};
 pub use buttonwood_chain::{ChainSettings, EpochCadence};
 pub use buttonwood_protocol::list_replicas;
 pub use buttonwood_replication::Role;

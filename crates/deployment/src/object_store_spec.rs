@@ -1,4 +1,4 @@
-//! [`ObjectStoreSpec`]: the network's object store, with a prefix and a credential for each group.
+//! [`ObjectStoreSpec`]: the network's object store, with a prefix and a credential for each group and the archiver.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,7 +8,7 @@ use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use serde::Deserialize;
 
 use crate::error::refuse_spec;
-use crate::files::{SECRET_MODE, read_toml_file, replace_file};
+use crate::files::{SECRET_MODE, is_file_present, read_toml_file, replace_file};
 use crate::layout::OBJECT_STORE_CREDENTIAL_FILE;
 use crate::object_store::{ObjectStoreConfig, S3Credential, S3Location, read_credential_file};
 use crate::{ConfigError, ConfigErrorCode, DeploymentError};
@@ -21,14 +21,15 @@ pub(crate) struct ObjectStoreTable {
     region: String,
     bucket: String,
     prefix: String,
-    /// Holds `aggregator.toml` and each `chain-N.toml`.
+    /// Holds `aggregator.toml`, `archiver.toml` and each `chain-N.toml`.
     credentials_directory: PathBuf,
 }
 
 #[derive(Clone)]
 pub struct ObjectStoreSpec {
     location: S3Location,
-    credentials: BTreeMap<GroupId, S3Credential>,
+    /// By the name of a group, or of the archiver.
+    credentials: BTreeMap<String, S3Credential>,
 }
 
 impl fmt::Debug for ObjectStoreSpec {
@@ -50,20 +51,33 @@ impl ObjectStoreTable {
             ConfigError::new(ConfigErrorCode::InvalidValue, path, cause).with_key("object_store")
         })?;
         let directory = path.parent().unwrap_or(Path::new("")).join(credentials_directory);
-        let read_credential = |group: GroupId| {
-            let credential = read_credential_file(&directory.join(format!("{group}.toml")));
-            credential.map(|credential| (group, credential)).map_err(|error| {
+        let read_credential = |owner: String| {
+            let credential = read_credential_file(&directory.join(format!("{owner}.toml")));
+            credential.map(|credential| (owner, credential)).map_err(|error| {
                 ConfigError::new(error.code, path, error)
                     .with_key("object_store.credentials_directory")
             })
         };
         let chains = (0..chain_count as u32).map(|chain| GroupId::Chain(ChainId(chain)));
-        let credentials = chains.chain([GroupId::Aggregator]).map(read_credential);
+        let owners = chains.chain([GroupId::Aggregator]).map(|group| group.to_string());
+        // The directory of a topology for release 0.3.0 has no such file.
+        let archiver = NodeId::Archiver.to_string();
+        let has_archiver = is_file_present(&directory.join(format!("{archiver}.toml")))?;
+        let credentials = owners.chain(has_archiver.then_some(archiver)).map(read_credential);
         Ok(ObjectStoreSpec { location, credentials: credentials.collect::<Result<_, _>>()? })
     }
 }
 
+/// Returns the name of the node's prefix and credential.
+fn get_owner(node: NodeId) -> String {
+    node.get_group().map_or_else(|| node.to_string(), |group| group.to_string())
+}
+
 impl ObjectStoreSpec {
+    pub fn has_archiver(&self) -> bool {
+        self.get_credential(NodeId::Archiver).is_some()
+    }
+
     /// Reads a file that holds only a topology's `object_store` table.
     pub fn read(path: &Path, chain_count: usize) -> Result<Self, ConfigError> {
         #[derive(Deserialize)]
@@ -75,15 +89,15 @@ impl ObjectStoreSpec {
     }
 
     fn get_credential(&self, node: NodeId) -> Option<&S3Credential> {
-        self.credentials.get(&node.get_group()?)
+        self.credentials.get(&get_owner(node))
     }
 
-    /// Returns `None` unless `node` is a replica of a group with a credential.
+    /// Returns `None` unless the store has a credential for `node`.
     pub(crate) fn build_config(&self, node: NodeId) -> Option<ObjectStoreConfig> {
-        let group = self.get_credential(node).and(node.get_group())?;
+        let owner = self.get_credential(node).map(|_| get_owner(node))?;
         let S3Location { endpoint, region, bucket, prefix } = self.location.clone();
         let (prefix, credential_file) =
-            (format!("{prefix}/{group}"), OBJECT_STORE_CREDENTIAL_FILE.into());
+            (format!("{prefix}/{owner}"), OBJECT_STORE_CREDENTIAL_FILE.into());
         Some(ObjectStoreConfig { endpoint, region, bucket, prefix, credential_file })
     }
 

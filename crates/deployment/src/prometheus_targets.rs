@@ -17,6 +17,7 @@ fn get_role_name(node: NodeId) -> &'static str {
         NodeId::Checker(_) => "checker",
         NodeId::Relayer(_) => "relayer",
         NodeId::Gateway(_) => "gateway",
+        NodeId::Archiver => "archiver",
         NodeId::Operator => "operator",
         NodeId::Supervisor(_) => "supervisor",
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_aggregator::AggregatorSettings;
+use buttonwood_archiver::ArchiverSettings;
 use buttonwood_chain::{ChainSettings, EpochCadence};
 use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
@@ -58,6 +59,7 @@ pub struct RoleSettings {
     pub checker: CheckerSettings,
     pub relayer: RelayerSettings,
     pub gateway: GatewaySettings,
+    pub archiver: ArchiverSettings,
 }
 
 impl RoleSettings {
@@ -78,6 +80,7 @@ impl RoleSettings {
             ("checker", self.checker.validate()),
             ("relayer", self.relayer.validate()),
             ("gateway", self.gateway.validate()),
+            ("archiver", self.archiver.validate()),
         ];
         results.into_iter().try_for_each(|(key, result)| result.map_err(|cause| (key, cause)))
     }
@@ -123,6 +126,10 @@ impl NetworkSpec {
         }
     }
 
+    pub fn has_archiver(&self) -> bool {
+        self.object_store.as_ref().is_some_and(ObjectStoreSpec::has_archiver)
+    }
+
     /// Returns every node that runs as a process.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         let chains = (0..self.chains.len() as u32).map(|chain| GroupId::Chain(ChainId(chain)));
@@ -130,6 +137,7 @@ impl NetworkSpec {
             .chain((0..self.checker_count).map(NodeId::Checker))
             .chain((0..self.relayer_count).map(NodeId::Relayer))
             .chain((0..self.gateway_count).map(NodeId::Gateway))
+            .chain(self.has_archiver().then_some(NodeId::Archiver))
             .chain(chains.flat_map(list_replicas))
             .collect()
     }

@@ -51,10 +51,12 @@ impl Service for AnnouncementService {
             (NodeId::Operator | NodeId::Supervisor(_), _) | (_, NodeId::Operator) => false,
             (_, NodeId::Replica { group: GroupId::Aggregator, .. }) => false,
             (NodeId::Replica { group: GroupId::Aggregator, .. }, _) => true,
+            (NodeId::Replica { .. }, NodeId::Archiver) => true,
             (NodeId::Replica { .. }, _) => {
                 matches!(server, NodeId::Gateway(_) | NodeId::Relayer(_) | NodeId::Checker(_))
             }
             (NodeId::Checker(_) | NodeId::Relayer(_), _) => server.get_chain().is_some(),
+            (NodeId::Archiver, _) => false,
             // Gateways tell clients the public addresses of the others.
             (NodeId::Gateway(_), _) => client != server && matches!(server, NodeId::Gateway(_)),
         }

@@ -21,7 +21,7 @@ impl NodeId {
             Self::Replica { group: GroupId::Aggregator, .. } => Some(KeyHolder::Aggregator),
             Self::Replica { group: GroupId::Chain(chain), .. } => Some(KeyHolder::Chain(chain)),
             Self::Checker(index) => Some(KeyHolder::Checker(CheckerId(index))),
-            Self::Relayer(_) | Self::Gateway(_) | Self::Supervisor(_) => None,
+            Self::Relayer(_) | Self::Gateway(_) | Self::Supervisor(_) | Self::Archiver => None,
         }
     }
 }

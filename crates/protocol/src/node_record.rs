@@ -38,6 +38,8 @@ pub enum NodeId {
     Gateway(u16),
     /// A host's supervisor. It talks only to the controller, and is in no network's records.
     Supervisor(u32),
+    /// Copies every group's log into the object store.
+    Archiver,
 }
 
 /// `address` is `host:port`.
@@ -86,6 +88,7 @@ impl fmt::Display for NodeId {
             Self::Relayer(index) => write!(formatter, "relayer-{index}"),
             Self::Gateway(index) => write!(formatter, "gateway-{index}"),
             Self::Supervisor(index) => write!(formatter, "supervisor-{index}"),
+            Self::Archiver => write!(formatter, "archiver"),
         }
     }
 }
@@ -100,6 +103,7 @@ impl FromStr for NodeId {
         };
         let node = match text.trim().split('-').collect::<Vec<_>>()[..] {
             ["operator"] => Some(Self::Operator),
+            ["archiver"] => Some(Self::Archiver),
             ["aggregator", "replica", index] => parse_replica(GroupId::Aggregator, index),
             ["chain", chain, "replica", index] => {
                 chain.parse().ok().and_then(|chain| parse_replica(GroupId::Chain(chain), index))

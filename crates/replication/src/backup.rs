@@ -1,10 +1,13 @@
 //! The stream that copies a running replica, and its client. The vote is left out: the restart gate
 //! makes up for it.
 
+mod editor;
 mod import;
 mod objects;
 mod replay;
 mod server;
+mod tail;
+mod tail_server;
 
 use std::time::Duration;
 
@@ -14,11 +17,15 @@ use buttonwood_storage::{MAX_SNAPSHOT_PARTS, MAX_VALUE_BYTES, SnapshotParts};
 use buttonwood_transport::{Endpoint, Receiver, Sender, Service};
 use tokio::time::timeout;
 
+pub use self::editor::BackupEditor;
 pub use self::import::{ImportedBackup, RESTORE_MARKER_FILE, import_backup};
 pub use self::objects::ObjectClient;
 pub(crate) use self::objects::serve_objects;
 pub use self::replay::{has_log_entries, list_cold_segments, replay_log};
 pub(crate) use self::server::serve_backups;
+pub use self::tail::{
+    AppliedMark, CheckpointMark, LogPosition, TailBatch, TailRequest, TailStream,
+};
 use crate::MAX_COMMAND_BYTES;
 use crate::history::History;
 use crate::types::{Entry, LogId};
@@ -98,9 +105,9 @@ impl Service for BackupService {
     const MAX_REQUEST_BYTES: usize = 64 * MAX_SNAPSHOT_PARTS;
     const MAX_RESPONSE_BYTES: usize = MAX_BACKUP_CHUNK_BYTES;
 
-    /// Only for the operator, and for a holder of the replica's own credential.
+    /// Only for the operator and its archiver, and for a holder of the replica's own credential.
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        client == server || client == NodeId::Operator
+        client == server || matches!(client, NodeId::Operator | NodeId::Archiver)
     }
 }
 

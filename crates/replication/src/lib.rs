@@ -54,8 +54,9 @@ pub use admin::{
     sync_log_behind_fence,
 };
 pub use backup::{
-    BackupChunk, BackupStream, ImportedBackup, MAX_BACKUP_CHUNK_BYTES, ObjectClient,
-    RESTORE_MARKER_FILE, has_log_entries, import_backup, list_cold_segments, replay_log,
+    AppliedMark, BackupChunk, BackupEditor, BackupStream, CheckpointMark, ImportedBackup,
+    LogPosition, MAX_BACKUP_CHUNK_BYTES, ObjectClient, RESTORE_MARKER_FILE, TailBatch, TailRequest,
+    TailStream, has_log_entries, import_backup, list_cold_segments, replay_log,
 };
 pub use context::LOG_DIRECTORY;
 pub use error::{AdminError, NotLeader, ReplicationError};

@@ -7,6 +7,7 @@ use buttonwood_storage::Store;
 use parking_lot::Mutex as BlockingMutex;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use crate::backup::AppliedMark;
 use crate::offload::apply_segment;
 use crate::payload::Proposal;
 use crate::raft_types::Output;
@@ -28,6 +29,11 @@ pub trait StateMachine: Send + Sized + 'static {
     /// it has returned true in a history.
     fn is_irrevocable(_command: &[u8]) -> bool {
         false
+    }
+
+    /// Tells the archiver how far the applied entries reach.
+    fn get_applied_mark(&self) -> Option<AppliedMark> {
+        None
     }
 
     /// Writes to `store` the state that the machine has kept only in memory.
@@ -74,6 +80,7 @@ pub(crate) trait LockedState: Send {
     fn apply_proposal(&mut self, proposal: &Proposal) -> Output;
     fn can_apply_inline(&self, command: &[u8]) -> bool;
     fn find_offload_limit(&self) -> u64;
+    fn get_applied_mark(&self) -> Option<AppliedMark>;
     fn prepare_flush(&mut self);
     /// Replaces the store, and the machine with one that is loaded from it.
     fn replace_store(&mut self, store: Store);
@@ -117,6 +124,10 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
             Some(output) => Box::new(output),
             None => Box::new(()),
         })
+    }
+
+    fn get_applied_mark(&self) -> Option<AppliedMark> {
+        self.state.machine.get_applied_mark()
     }
 
     fn find_offload_limit(&self) -> u64 {

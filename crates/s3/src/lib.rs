@@ -5,6 +5,7 @@
 mod http_client;
 mod settings;
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use buttonwood_runtime::{BoxFuture, ObjectStore};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
 use object_store::path::Path;
 use object_store::{
@@ -88,6 +90,8 @@ impl Connection {
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_http_connector(HyperClient::new(uses_tls)?)
             .with_retry(retry)
+            // A bulk deletion names only the bucket, which a credential for one prefix may not write.
+            .with_disable_bulk_delete(true)
             .build()
             .map_err(convert_error)
     }
@@ -114,6 +118,27 @@ impl ObjectStore for S3Store {
                 Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
                 Err(error) => Err(error),
             }
+        })
+    }
+
+    fn list_objects(
+        &self,
+        directory: &str,
+    ) -> BoxFuture<'static, io::Result<BTreeMap<String, u64>>> {
+        let directory = directory.to_owned();
+        self.run_request(&directory.clone(), async move |client, path| {
+            let objects = client.list(Some(&path)).try_collect::<Vec<_>>().await?;
+            Ok(BTreeMap::from_iter(objects.iter().filter_map(|object| {
+                let name = object.location.as_ref().strip_prefix(path.as_ref())?;
+                Some((format!("{directory}{name}"), object.size))
+            })))
+        })
+    }
+
+    fn delete_object(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        self.run_request(name, async move |client, path| match client.delete(&path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => result,
         })
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use buttonwood_aggregator::AggregatorSettings;
+use buttonwood_archiver::ArchiverSettings;
 use buttonwood_chain::ChainSettings;
 use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
@@ -51,6 +52,7 @@ pub struct NodeConfig {
     pub checker: Option<CheckerSettings>,
     pub relayer: Option<RelayerSettings>,
     pub gateway: Option<GatewaySettings>,
+    pub archiver: Option<ArchiverSettings>,
 }
 
 impl NodeConfig {
@@ -89,6 +91,7 @@ impl NodeConfig {
         check_value("aggregator", self.aggregator.as_ref().map(AggregatorSettings::validate))?;
         check_value("checker", self.checker.as_ref().map(CheckerSettings::validate))?;
         check_value("relayer", self.relayer.as_ref().map(RelayerSettings::validate))?;
+        check_value("archiver", self.archiver.as_ref().map(ArchiverSettings::validate))?;
         check_value("gateway", self.gateway.as_ref().map(GatewaySettings::validate))
     }
 
@@ -103,16 +106,17 @@ impl NodeConfig {
         let is_chain = node.get_chain().is_some();
         let is_aggregator = matches!(node, NodeId::Replica { group: GroupId::Aggregator, .. });
         let is_checker = matches!(node, NodeId::Checker(_));
-        let is_replica = is_chain || is_aggregator;
+        let (is_replica, is_archiver) = (is_chain || is_aggregator, node == NodeId::Archiver);
         // Each row: the key, whether it is present, and whether the role uses it.
         let required_keys = [
             ("public_listen_address", self.public_listen_address.is_some(), has_public_api(node)),
             ("chain_genesis_file", self.chain_genesis_file.is_some(), is_chain),
             ("signing_key_files", !self.signing_key_files.is_empty(), is_replica || is_checker),
             ("data_directory", self.data_directory.is_some(), is_replica),
+            ("object_store", self.object_store.is_some() && !is_replica, is_archiver),
         ];
         let optional_keys = [
-            ("object_store", self.object_store.is_some(), is_replica),
+            ("archiver", self.archiver.is_some(), is_archiver),
             ("chain", self.chain.is_some(), is_chain),
             ("aggregator", self.aggregator.is_some(), is_aggregator),
             ("checker", self.checker.is_some(), is_checker),
@@ -162,6 +166,7 @@ impl NodeConfig {
             ("aggregator".to_owned(), Value::try_from(AggregatorSettings::default())?),
             ("checker".to_owned(), Value::try_from(CheckerSettings::default())?),
             ("relayer".to_owned(), Value::try_from(RelayerSettings::default())?),
+            ("archiver".to_owned(), Value::try_from(ArchiverSettings::default())?),
             ("gateway".to_owned(), Value::try_from(GatewaySettings::default())?),
         ]);
         remove_defaults(&mut table, &defaults);

@@ -101,11 +101,11 @@ fn connects_to(client: NodeId, server: NodeId) -> bool {
         NodeId::Replica { .. } => {
             is_peer
                 || client.get_group() == Some(GroupId::Aggregator)
-                || matches!(client, NodeId::Gateway(_))
+                || matches!(client, NodeId::Gateway(_) | NodeId::Archiver)
         }
         NodeId::Checker(_) | NodeId::Relayer(_) => client.get_chain().is_some(),
         // A replica probes whether it reaches its callers.
-        NodeId::Gateway(_) => client.get_group().is_some(),
+        NodeId::Gateway(_) | NodeId::Archiver => client.get_group().is_some(),
         NodeId::Operator | NodeId::Supervisor(_) => false,
     }
 }

@@ -103,6 +103,7 @@ fn get_role(node: NodeId, honest_chains: &[ChainId]) -> &'static str {
         NodeId::Checker(_) => "checker",
         NodeId::Relayer(_) => "relayer",
         NodeId::Gateway(_) => "gateway",
+        NodeId::Archiver => "archiver",
         NodeId::Supervisor(_) => "supervisor",
         NodeId::Operator => "operator",
     }

@@ -4,8 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::Wallet;
-use buttonwood_deployment::{ChainSpec, Deployment, LoopbackPorts, NetworkSpec, generate_network};
-use buttonwood_protocol::{Allocation, Amount, ChainId, TokenId, TokenListing};
+use buttonwood_deployment::{
+    ChainSpec, Deployment, LoopbackPorts, NetworkSpec, ObjectStoreSpec, generate_network,
+};
+use buttonwood_protocol::{Allocation, Amount, ChainId, NodeId, TokenId, TokenListing};
 use rustix::process::Pid;
 use serde_json::{Value, json};
 
@@ -24,12 +26,31 @@ const SUPPLY_CAP: Amount = Amount(1_000_000_000 * BASE_UNITS_PER_TOKEN);
 
 pub struct Devnet {
     root: PathBuf,
+    /// For a devnet that does not exist yet.
+    pub(super) object_store_file: Option<PathBuf>,
 }
 
 impl Devnet {
     pub fn new(root: &Path) -> Result<Self, Failure> {
         let absolute = std::path::absolute(root);
-        Ok(Self { root: absolute.with_action(format_args!("resolve {}", root.display()))? })
+        Ok(Self {
+            root: absolute.with_action(format_args!("resolve {}", root.display()))?,
+            object_store_file: None,
+        })
+    }
+
+    pub fn with_object_store(self, object_store_file: Option<PathBuf>) -> Result<Self, Failure> {
+        if object_store_file.is_some()
+            && Deployment::exists(&self.root)
+            && self.open()?.get_record(NodeId::Archiver).is_err()
+        {
+            let message = format!(
+                "the devnet in {} has no archiver, and --object-store applies only to a new one",
+                self.root.display()
+            );
+            return Err(Failure::new(FailureClass::Usage, "DEVNET_MISMATCH", message));
+        }
+        Ok(Self { object_store_file, ..self })
     }
 
     pub fn get_root(&self) -> &Path {
@@ -125,6 +146,8 @@ impl Devnet {
             ChainSpec::new(addresses[0], addresses.iter().map(fund).collect())
         });
         let mut spec = NetworkSpec::new(chains.collect());
+        let read_store = |path| ObjectStoreSpec::read(path, spec.chains.len());
+        spec.object_store = self.object_store_file.as_deref().map(read_store).transpose()?;
         spec.token_listings = Vec::from_iter(tokens.clone().map(|token| TokenListing {
             token,
             symbol: format!("DEV{}", token.issuer),

@@ -24,6 +24,12 @@ pub async fn launch_supervisor(devnet: &Devnet, chain_count: Option<u32>) -> Res
         .args(["devnet", "up", "--foreground", "--detach-when-ready", "--json", "--devnet"])
         .arg(devnet.get_root())
         .args(chain_count.map(|count| format!("--chains={count}")))
+        .args(
+            devnet
+                .object_store_file
+                .iter()
+                .flat_map(|path| ["--object-store".as_ref(), path.as_os_str()]),
+        )
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(log.with_action(format_args!("open {}", log_path.display()))?)

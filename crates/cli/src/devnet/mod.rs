@@ -4,7 +4,7 @@ mod directory;
 mod launcher;
 mod supervisor;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -31,6 +31,9 @@ pub enum DevnetCommand {
         /// The number of chains [default: 3, or as many as the devnet has]
         #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_DEVNET_CHAINS))]
         chains: Option<u32>,
+        /// For a new devnet: a file with a topology's `object_store` table, which also starts the archiver
+        #[arg(long, value_name = "FILE")]
+        object_store: Option<PathBuf>,
         /// Supervise the nodes in this process, until Ctrl-C
         #[arg(long)]
         foreground: bool,
@@ -51,10 +54,13 @@ pub async fn run_command(
 ) -> Result<(), Failure> {
     let devnet = Devnet::new(root)?;
     let report = match command {
-        DevnetCommand::Up { chains, foreground: true, detach_when_ready } => {
+        DevnetCommand::Up { chains, object_store, foreground: true, detach_when_ready } => {
+            let devnet = devnet.with_object_store(object_store)?;
             return supervisor::supervise(&devnet, chains, detach_when_ready, printer).await;
         }
-        DevnetCommand::Up { chains, .. } => start_devnet(&devnet, chains).await?,
+        DevnetCommand::Up { chains, object_store, .. } => {
+            start_devnet(&devnet.with_object_store(object_store)?, chains).await?
+        }
         DevnetCommand::Status => get_status(&devnet).await?,
         DevnetCommand::Down => stop_devnet(&devnet).await?,
     };

@@ -98,7 +98,7 @@ impl Placement {
             .is_ok_and(|current| current.record.incarnation < record.incarnation)
             && group.all(|replica| deployment.get_host_name(replica) != Some(&standby.host))
             && self.find_host(&standby.host).is_some_and(|host| {
-                is_at_host(record, &host.address) && host.roles.contains(&HostRole::from_node(node))
+                is_at_host(record, &host.address) && host.can_run(HostRole::from_node(node))
             })
             && standby.signed.is_signed_by_current_key(registry)
     }

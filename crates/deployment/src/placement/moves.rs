@@ -148,7 +148,9 @@ impl Application<'_> {
                     Some(get_preferred_leader(chain));
             });
         }
-        let peer = deployment.map_nodes_to_hosts().into_keys().find(|peer| are_peers(*peer, node));
+        // The archiver is alone in its pool, and like a relayer has no key but its credential.
+        let model = if node == NodeId::Archiver { NodeId::Relayer(0) } else { node };
+        let peer = deployment.map_nodes_to_hosts().into_keys().find(|peer| are_peers(*peer, model));
         let peer = peer.ok_or_else(|| {
             refuse_spec(format!("no bundle has another node of the pool of {node}"))
         })?;
@@ -168,8 +170,12 @@ impl Application<'_> {
         if has_signing_key {
             replace_key_file(&directory.join(layout::SIGNING_KEY_FILE), &generate_key())?;
         }
+        let store = self.plan.settings.object_store.as_ref();
+        store.map_or(Ok(()), |store| store.write_credential(node, &directory))?;
         deployment.edit_config(node, |config: &mut NodeConfig| {
             config.node = node;
+            config.relayer.take_if(|_| node == NodeId::Archiver);
+            config.object_store = store.and_then(|store| store.build_config(node));
             if let Some(gateway) = config.gateway.as_mut().filter(|_| has_tls_key) {
                 (gateway.tls_certificate_file, gateway.tls_key_file) = (None, None);
                 gateway.self_signed_tls = Some(true);

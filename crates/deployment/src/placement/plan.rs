@@ -179,6 +179,9 @@ fn resize_pools(
         removed_nodes.extend(pool.into_iter().skip(size.into()));
     }
     nodes.retain(|node, _| !removed_nodes.contains(node));
+    if spec.has_archiver() {
+        nodes.entry(NodeId::Archiver).or_default();
+    }
     removed_nodes
 }
 

@@ -29,11 +29,19 @@ pub enum HostRole {
     Relayer,
     Gateway,
     Chain,
+    /// Unless a host has this role, the archiver runs on one of the relayers' hosts.
+    Archiver,
 }
 
 impl HostRole {
-    pub const ALL: [Self; 5] =
-        [Self::Aggregator, Self::Checker, Self::Relayer, Self::Gateway, Self::Chain];
+    pub const ALL: [Self; 6] = [
+        Self::Aggregator,
+        Self::Checker,
+        Self::Relayer,
+        Self::Gateway,
+        Self::Chain,
+        Self::Archiver,
+    ];
 
     pub(crate) fn from_node(node: NodeId) -> Self {
         match node {
@@ -42,6 +50,7 @@ impl HostRole {
             NodeId::Checker(_) => Self::Checker,
             NodeId::Relayer(_) => Self::Relayer,
             NodeId::Gateway(_) => Self::Gateway,
+            NodeId::Archiver => Self::Archiver,
             NodeId::Operator | NodeId::Supervisor(_) => unreachable!("{node} is in no bundle"),
         }
     }
@@ -82,7 +91,7 @@ fn get_default_core_count() -> u16 {
 }
 
 fn list_all_roles() -> Vec<HostRole> {
-    HostRole::ALL.to_vec()
+    HostRole::ALL.into_iter().filter(|role| *role != HostRole::Archiver).collect()
 }
 
 fn get_default_first_port() -> u16 {
@@ -203,7 +212,12 @@ impl HostSpec {
 
     /// Returns whether `node`, which is on the host `name`, can stay where it is as a node of this host.
     pub(crate) fn can_keep(&self, node: NodeId, name: Option<&str>) -> bool {
-        name == Some(&self.name) && self.roles.contains(&HostRole::from_node(node))
+        name == Some(&self.name) && self.can_run(HostRole::from_node(node))
+    }
+
+    pub(crate) fn can_run(&self, role: HostRole) -> bool {
+        self.roles.contains(&role)
+            || role == HostRole::Archiver && self.roles.contains(&HostRole::Relayer)
     }
 
     /// Gives `node` the lowest port of each range that is not in `used_ports`.

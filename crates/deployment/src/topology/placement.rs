@@ -72,7 +72,11 @@ impl Placer<'_> {
     }
 
     fn list_hosts(&self, role: HostRole) -> impl Iterator<Item = usize> {
-        (0..self.hosts.len()).filter(move |host| self.hosts[*host].roles.contains(&role))
+        let is_named = self.hosts.iter().any(|host| host.roles.contains(&role));
+        (0..self.hosts.len()).filter(move |host| match is_named {
+            true => self.hosts[*host].roles.contains(&role),
+            false => self.hosts[*host].can_run(role),
+        })
     }
 
     /// Counts those of `peers` that are on `host`, and those that are in its zone.
@@ -165,7 +169,7 @@ pub(crate) fn place_nodes(
     for role in HostRole::ALL {
         let is_group = matches!(role, HostRole::Aggregator | HostRole::Chain);
         let expected = if is_group { usize::from(REPLICA_COUNT) } else { 1 };
-        let host_count = hosts.iter().filter(|host| host.roles.contains(&role)).count();
+        let host_count = hosts.iter().filter(|host| host.can_run(role)).count();
         if host_count < expected {
             let name = role.get_name();
             return Err(format!(

@@ -25,7 +25,7 @@ impl Service for ObjectService {
     const MAX_RESPONSE_BYTES: usize = MAX_SEGMENT_BYTES as usize + (16 << 10);
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
-        BackupService::is_allowed(client, server)
+        client != NodeId::Archiver && BackupService::is_allowed(client, server)
     }
 }
 

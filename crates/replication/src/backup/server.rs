@@ -3,10 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_protocol::NodeId;
+use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::{Receiver, Sender};
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::tail_server::serve_log_tail;
 use super::{BackupChunk, BackupRequest, BackupService, CHUNK_BYTES, CHUNK_TIMEOUT, Content};
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -17,21 +22,48 @@ use crate::types::get_next_index;
 const STATE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 /// How often a backup that has sent the state sends the log's new entries.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+/// A further connection is closed.
+const MAX_WAITING_BACKUPS: usize = 16;
 
 type ChunkSender = Sender<Result<BackupChunk, String>>;
 
-/// Serves one backup at a time, forever.
+/// Serves the archiver's newest base and its stream, and beside those one backup at a time, forever.
 pub(crate) async fn serve_backups(context: Arc<ReplicaContext>) {
     let mut incoming = context.peers.endpoint.accept::<BackupService>();
-    loop {
-        let (_, sender, mut receiver) = incoming.next().await;
-        // Boxed, so that a replica without a backup reserves no memory for one.
-        let result = Box::pin(send_backup(&context, &sender, &mut receiver)).await;
-        if let Err(cause) = result {
+    let (mut base_task, mut backup_tasks) = (JoinSet::new(), JoinSet::new());
+    let backup_slot = Arc::new(Semaphore::new(1));
+    let accept_backups = async {
+        loop {
+            let (client, sender, receiver) = incoming.next().await;
+            let backup = serve_backup(context.clone(), sender, receiver);
+            while backup_tasks.try_join_next().is_some() {}
+            if client.node == NodeId::Archiver {
+                base_task.shutdown().await;
+                base_task.spawn(backup);
+            } else if backup_tasks.len() < MAX_WAITING_BACKUPS {
+                let slot = backup_slot.clone().acquire_owned();
+                backup_tasks.spawn(async move {
+                    let _slot = slot.await;
+                    backup.await
+                });
+            }
+        }
+    };
+    tokio::join!(accept_backups, serve_log_tail(context.clone()));
+}
+
+fn serve_backup(
+    context: Arc<ReplicaContext>,
+    sender: ChunkSender,
+    mut receiver: Receiver<BackupRequest>,
+) -> BoxFuture<'static, ()> {
+    // Boxed, so that a replica without a backup reserves no memory for one.
+    Box::pin(async move {
+        if let Err(cause) = send_backup(&context, &sender, &mut receiver).await {
             _ = timeout(CHUNK_TIMEOUT, sender.send(&Err(cause))).await;
             _ = timeout(CHUNK_TIMEOUT, receiver.receive()).await;
         }
-    }
+    })
 }
 
 /// Fails unless the replica has passed its gate and caught up.

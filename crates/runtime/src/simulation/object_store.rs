@@ -133,4 +133,26 @@ impl ObjectStore for SimulatedObjectStore {
             Ok(bytes.into())
         })
     }
+
+    fn list_objects(
+        &self,
+        directory: &str,
+    ) -> BoxFuture<'static, io::Result<BTreeMap<String, u64>>> {
+        let prefix_length = self.prefix.len();
+        self.run_request(&format!("{directory}/"), move |state, start| {
+            let is_hidden = state.fault == Some(ObjectStoreFault::HidesObjects);
+            let objects =
+                state.objects.iter().filter(|(it, _)| it.starts_with(&start) && !is_hidden);
+            Ok(objects
+                .map(|(it, bytes)| (it[prefix_length..].to_owned(), bytes.len() as u64))
+                .collect())
+        })
+    }
+
+    fn delete_object(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        self.run_request(name, |state, name| {
+            state.objects.remove(&name);
+            Ok(())
+        })
+    }
 }

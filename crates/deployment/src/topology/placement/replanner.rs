@@ -57,7 +57,9 @@ impl<'a> Replanner<'a> {
             kept_hosts: BTreeMap::new(),
         };
         for (&node, name) in nodes {
-            if let Some(host) = hosts.iter().position(|host| host.can_keep(node, name.as_deref())) {
+            let is_kept = |host: &usize| hosts[*host].can_keep(node, name.as_deref());
+            let kept_host = replanner.placer.list_hosts(HostRole::from_node(node)).find(is_kept);
+            if let Some(host) = kept_host {
                 replanner.add_node(node, host);
                 replanner.kept_hosts.insert(node, host);
             }

@@ -89,7 +89,9 @@ impl ZoneModel {
                 u32::from(survives(node));
         }
         let mut groups = nodes.keys().filter_map(|node| node.get_group());
-        let has_stop = survivor_counts.values().any(|count| *count == 0)
+        let has_stop = survivor_counts
+            .iter()
+            .any(|(role, count)| *count == 0 && *role != HostRole::Archiver as u8)
             || groups.any(|group| list_replicas(group).filter(survives).count() < 2);
         let mut loads = BTreeMap::new();
         for (node, host) in nodes.iter().filter(|(node, _)| survives(node)) {

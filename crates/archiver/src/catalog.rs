@@ -1,0 +1,111 @@
+//! [`Catalog`]: which bases and entries the archive holds. No IO.
+//!
+//! Log objects are at least a second apart, so their numbers also measure age, and no clock can
+//! expire anything.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{ChainId, GroupId, Height};
+use buttonwood_replication::LogPosition;
+
+/// The end of a group's current *run*: consecutive entries of one history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tail {
+    pub run_id: u64,
+    pub position: LogPosition,
+    /// A chain has reached at least this height at `position`.
+    pub height: Height,
+    /// No log object from this one on has entries of the run.
+    pub end_object: u64,
+}
+
+/// A backup of one group, which the entries of one run continue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Base {
+    pub(crate) id: u64,
+    pub(crate) run_id: u64,
+    pub(crate) last_index: u64,
+    pub(crate) part_count: u32,
+    pub(crate) byte_count: u64,
+    /// No earlier log object has an entry after `last_index`.
+    pub(crate) first_object: u64,
+    /// The log object that first listed it.
+    pub(crate) recorded_object: u64,
+    /// The `end_object` of its run, once that has ended.
+    pub(crate) end_object: Option<u64>,
+}
+
+/// A checkpoint whose headers the archive holds, apart from those of `missing_chains`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedCut {
+    pub sequence: u64,
+    pub time_ms: u64,
+    pub missing_chains: Vec<ChainId>,
+    /// The log object that first recorded it.
+    pub(crate) object: u64,
+}
+
+/// A log object holds all of it, or the groups that have changed since the previous object.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Catalog {
+    /// Earlier objects belong to an archive whose catalog was unreadable, and never expire.
+    pub first_object: u64,
+    pub tails: BTreeMap<GroupId, Tail>,
+    /// Oldest first.
+    pub bases: BTreeMap<GroupId, Vec<Base>>,
+    pub cut: Option<ArchivedCut>,
+    /// The time of the newest cut that missed no chain.
+    pub complete_cut_time_ms: Option<u64>,
+}
+
+impl Catalog {
+    pub fn apply_changes(&mut self, changes: Self) {
+        self.tails.extend(changes.tails);
+        self.bases.extend(changes.bases);
+        self.first_object = changes.first_object;
+        (self.cut, self.complete_cut_time_ms) = (changes.cut, changes.complete_cut_time_ms);
+    }
+
+    pub fn list_bases(&self, group: GroupId) -> &[Base] {
+        self.bases.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the bases that the group's current run continues, oldest first.
+    pub fn iterate_current_bases(&self, group: GroupId) -> impl DoubleEndedIterator<Item = &Base> {
+        self.list_bases(group).iter().filter(|base| base.end_object.is_none())
+    }
+
+    /// Returns `None` for a chain without a current base.
+    pub fn find_restorable_height(&self, chain: ChainId) -> Option<Height> {
+        let group = GroupId::Chain(chain);
+        self.iterate_current_bases(group).next().and(self.tails.get(&group)).map(|tail| tail.height)
+    }
+
+    /// Returns the log objects that may have entries that continue `base`.
+    pub fn find_object_range(&self, group: GroupId, base: &Base) -> Range<u64> {
+        let tail = self.tails.get(&group).filter(|tail| tail.position.index > base.last_index);
+        let end_object = base.end_object.or(tail.map(|tail| tail.end_object));
+        base.first_object..end_object.unwrap_or(0).max(base.first_object)
+    }
+
+    /// Continues the group's log as the run `run_id`, which needs a new base.
+    pub fn end_run(&mut self, group: GroupId, run_id: u64) {
+        let Some(tail) = self.tails.get_mut(&group) else { return };
+        for base in self.bases.get_mut(&group).into_iter().flatten() {
+            base.end_object.get_or_insert(tail.end_object);
+        }
+        tail.run_id = run_id;
+    }
+
+    /// Drops each base whose successor is `retention_objects` older than the newest cut. So a group
+    /// always keeps its last base, and nothing expires while no cut is recorded.
+    pub fn drop_expired_bases(&mut self, retention_objects: u64) {
+        let horizon = self.cut.as_ref().and_then(|cut| cut.object.checked_sub(retention_objects));
+        for bases in self.bases.values_mut() {
+            let kept_index = bases.iter().rposition(|base| Some(base.recorded_object) <= horizon);
+            bases.drain(..kept_index.unwrap_or(0));
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The names and bytes of the archive's objects. No IO.
+//!
+//! An object starts with a *record*: [`MAGIC`], a `u64` length, a checksum, and a Borsh value of that
+//! length. A log object's sections follow it, so that one group can be read without the others.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::{GroupId, NetworkId, NodeId, decode, encode};
+use buttonwood_replication::BackupChunk;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::catalog::Catalog;
+
+/// Its last byte is the format's version.
+const MAGIC: [u8; 8] = *b"bw-arch1";
+pub(crate) const PREFIX_BYTES: u64 = 32;
+pub(crate) const LOG_DIRECTORY: &str = "log";
+pub(crate) const BASE_DIRECTORY: &str = "base";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RecordPrefix {
+    magic: [u8; 8],
+    length: u64,
+    checksum: u128,
+}
+
+/// Consecutive entries of one run.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Section {
+    pub group: GroupId,
+    pub run_id: u64,
+    pub byte_count: u32,
+    checksum: u128,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogHeader {
+    pub network: NetworkId,
+    pub number: u64,
+    pub has_whole_catalog: bool,
+    pub catalog: Catalog,
+    pub sections: Vec<Section>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BasePart {
+    pub base_id: u64,
+    pub index: u32,
+    pub chunks: Vec<BackupChunk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PartName {
+    pub group: GroupId,
+    pub first_object: u64,
+    pub base_id: u64,
+    pub index: u32,
+}
+
+impl PartName {
+    pub fn format(&self) -> String {
+        let Self { group, first_object, base_id, index } = self;
+        format!("{BASE_DIRECTORY}/{group}-{first_object:020}-{base_id:020}-{index:06}")
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut fields = name.strip_prefix(BASE_DIRECTORY)?.strip_prefix('/')?.rsplitn(4, '-');
+        let parsed = Self {
+            index: fields.next()?.parse().ok()?,
+            base_id: fields.next()?.parse().ok()?,
+            first_object: fields.next()?.parse().ok()?,
+            group: format!("{}-replica-0", fields.next()?).parse::<NodeId>().ok()?.get_group()?,
+        };
+        (parsed.format() == name).then_some(parsed)
+    }
+}
+
+pub(crate) fn format_log_name(number: u64) -> String {
+    format!("{LOG_DIRECTORY}/{number:020}")
+}
+
+pub(crate) fn parse_log_name(name: &str) -> Option<u64> {
+    let number: u64 = name.strip_prefix(LOG_DIRECTORY)?.strip_prefix('/')?.parse().ok()?;
+    // The bound leaves room for arithmetic on numbers.
+    (number < u64::MAX / 2 && format_log_name(number) == name).then_some(number)
+}
+
+pub(crate) fn encode_record(value: &impl BorshSerialize) -> Vec<u8> {
+    let body = encode(value);
+    let prefix =
+        RecordPrefix { magic: MAGIC, length: body.len() as u64, checksum: xxh3_128(&body) };
+    [encode(&prefix), body].concat()
+}
+
+/// Returns the length of the record that starts with `bytes`.
+pub(crate) fn read_record_length(mut bytes: &[u8]) -> Option<u64> {
+    let prefix = RecordPrefix::deserialize(&mut bytes).ok().filter(|it| it.magic == MAGIC)?;
+    prefix.length.checked_add(PREFIX_BYTES)
+}
+
+/// Returns `None` unless `bytes` are exactly one intact record.
+pub(crate) fn decode_record<T: BorshDeserialize>(mut bytes: &[u8]) -> Option<T> {
+    let RecordPrefix { magic, length, checksum } = RecordPrefix::deserialize(&mut bytes).ok()?;
+    let is_intact = magic == MAGIC && length == bytes.len() as u64 && checksum == xxh3_128(bytes);
+    is_intact.then(|| decode(bytes).ok())?
+}
+
+impl Section {
+    pub fn new(group: GroupId, run_id: u64, bytes: &[u8]) -> Self {
+        let byte_count = bytes.len().try_into().expect("the pending bytes are bounded");
+        Self { group, run_id, byte_count, checksum: xxh3_128(bytes) }
+    }
+
+    pub fn has_contents(&self, bytes: &[u8]) -> bool {
+        self.checksum == xxh3_128(bytes)
+    }
+}
+
+impl LogHeader {
+    /// Iterates over the sections with their ranges in the object, whose record has `record_length` bytes.
+    pub fn locate_sections(
+        &self,
+        record_length: u64,
+    ) -> impl Iterator<Item = (&Section, Range<u64>)> {
+        self.sections.iter().scan(record_length, |offset, section| {
+            let start = std::mem::replace(offset, offset.saturating_add(section.byte_count.into()));
+            Some((section, start..*offset))
+        })
+    }
+}
+
+/// For fuzz targets: decodes a log object's header without its checksum, and uses it as a reader does.
+pub fn decode_log_object(bytes: &[u8]) -> Option<usize> {
+    _ = (read_record_length(bytes), decode_record::<LogHeader>(bytes));
+    let mut header: LogHeader = decode(bytes).ok()?;
+    header.catalog.drop_expired_bases(header.number);
+    for (group, bases) in &header.catalog.bases {
+        bases.iter().for_each(|base| _ = header.catalog.find_object_range(*group, base));
+    }
+    Some(header.locate_sections(header.number).count())
+}
+
+/// For fuzz targets: likewise returns the chunks of a base's part.
+pub fn decode_base_part(bytes: &[u8]) -> Option<Vec<BackupChunk>> {
+    _ = std::str::from_utf8(bytes).map(|name| (PartName::parse(name), parse_log_name(name)));
+    decode::<BasePart>(bytes).ok().map(|part| part.chunks)
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::ChainId;
+
+    use super::*;
+
+    #[test]
+    fn only_the_archivers_own_names_are_parsed() {
+        for group in [GroupId::Aggregator, GroupId::Chain(ChainId(17))] {
+            let name = PartName { group, first_object: 5, base_id: u64::MAX, index: 3 };
+            assert_eq!(PartName::parse(&name.format()), Some(name));
+            assert_eq!(PartName::parse(&format!("{}.copy", name.format())), None);
+        }
+        assert_eq!(parse_log_name(&format_log_name(7)), Some(7));
+        assert_eq!(parse_log_name("log/7"), None);
+    }
+
+    #[test]
+    fn every_flipped_or_missing_byte_of_a_record_is_detected() {
+        let record = encode_record(&"value".to_owned());
+        assert_eq!(read_record_length(&record[..PREFIX_BYTES as usize]), Some(record.len() as u64));
+        assert_eq!(decode_record::<String>(&record).unwrap(), "value");
+        for index in 0..record.len() {
+            let mut damaged = record.clone();
+            damaged[index] ^= 1;
+            assert_eq!(decode_record::<String>(&damaged), None);
+            assert_eq!(decode_record::<String>(&record[..index]), None);
+        }
+    }
+}

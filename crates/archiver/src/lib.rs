@@ -1,0 +1,44 @@
+//! The archiver copies every group's committed log into the object store, and [`ArchiveReader`] turns
+//! that *log archive* back into backups. No node waits for either. See `journal/log-archive.md`.
+//!
+//! ```text
+//! log/NUMBER                  one a second: the groups' new entries, and the catalog or its changes
+//! base/GROUP-OBJECT-ID-PART   a backup of one group, which the entries from log object OBJECT continue
+//! ```
+
+mod base_copier;
+mod catalog;
+mod cut_tracker;
+mod expiry;
+mod format;
+mod reader;
+mod session;
+mod settings;
+mod state;
+mod status;
+mod store;
+mod tailer;
+
+use std::sync::Arc;
+
+use buttonwood_metrics::Monitored;
+use buttonwood_node::NodeContext;
+
+pub use crate::catalog::{ArchivedCut, Base};
+pub use crate::format::{decode_base_part, decode_log_object};
+pub use crate::reader::{ArchiveReader, ArchivedBackups, ChunkSink};
+pub use crate::settings::ArchiverSettings;
+use crate::status::StatusBoard;
+pub use crate::status::{ArchiveStatus, fetch_archive_status};
+pub use crate::store::ArchiveError;
+use crate::store::ArchiveStore;
+
+/// Spawns the archiver's tasks. Returns `None` if the host of `context` has no object store.
+pub fn start(context: NodeContext, settings: ArchiverSettings) -> Option<Arc<dyn Monitored>> {
+    let (host, network) = (context.get_host().clone(), context.endpoint.get_network_id());
+    let store = ArchiveStore::new(host.get_object_store()?.clone(), network);
+    let board = Arc::new(StatusBoard::new(host));
+    tokio::spawn(board.clone().serve_status(&context.endpoint));
+    tokio::spawn(session::run_sessions(context, settings, store, board.clone()));
+    Some(board)
+}

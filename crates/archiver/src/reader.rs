@@ -1,0 +1,198 @@
+//! [`ArchiveReader`]: turns a base and the entries after it into the chunks of a backup. It only reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::{GroupId, NetworkId};
+use buttonwood_replication::{BackupChunk, BackupEditor};
+use buttonwood_runtime::{Backoff, ObjectStore};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+
+use crate::catalog::{ArchivedCut, Base, Catalog};
+use crate::format::{BASE_DIRECTORY, BasePart, PartName, decode_record, format_log_name};
+use crate::store::{ArchiveError, ArchiveStore, MAX_RECORD_BYTES, ignore_damage};
+
+const MAX_CONCURRENT_BASES: usize = 16;
+/// A log object has about a second of the network's entries.
+const MAX_CONCURRENT_LOG_OBJECTS: usize = 8;
+const MAX_ATTEMPTS: usize = 4;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Takes the chunks of one group's backup, in order.
+pub trait ChunkSink {
+    fn write_chunk(&mut self, chunk: BackupChunk) -> io::Result<()>;
+}
+
+impl ChunkSink for Vec<BackupChunk> {
+    fn write_chunk(&mut self, chunk: BackupChunk) -> io::Result<()> {
+        self.push(chunk);
+        Ok(())
+    }
+}
+
+pub struct ArchiveReader {
+    store: ArchiveStore,
+    catalog: Catalog,
+    part_lengths: BTreeMap<String, u64>,
+}
+
+/// What was read of the archive.
+pub struct ArchivedBackups<S> {
+    /// Each sink has a whole backup, which ends at the first entry that the archive lacks. An error is the
+    /// cause for which a base cannot be used.
+    pub backups: BTreeMap<GroupId, Result<S, String>>,
+    /// The log objects that were needed, and are missing or damaged.
+    pub damaged_objects: Vec<String>,
+}
+
+struct OpenBackup<S> {
+    base: Base,
+    editor: BackupEditor,
+    sink: S,
+}
+
+/// Also repeats a read that found damage, which may have happened on the way.
+async fn retry_read<T, F: Future<Output = Result<T, ArchiveError>>>(
+    read: impl Fn() -> F,
+) -> Result<T, ArchiveError> {
+    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    for _ in 1..MAX_ATTEMPTS {
+        match read().await {
+            Ok(value) => return Ok(value),
+            Err(_) => sleep(backoff.take_delay()).await,
+        }
+    }
+    read().await
+}
+
+impl ArchiveReader {
+    pub async fn open(
+        store: Arc<dyn ObjectStore>,
+        network: NetworkId,
+    ) -> Result<Self, ArchiveError> {
+        let store = ArchiveStore::new(store, network);
+        let catalog = retry_read(|| store.load_catalog()).await?.catalog;
+        let part_lengths = retry_read(|| store.list_objects(BASE_DIRECTORY)).await?;
+        Ok(Self { store, catalog, part_lengths })
+    }
+
+    /// Returns the cut that the archiver last recorded. Only a replay shows that it can be restored.
+    pub fn get_cut(&self) -> Option<&ArchivedCut> {
+        self.catalog.cut.as_ref()
+    }
+
+    /// Returns the group's base that has `newer_count` newer ones.
+    pub fn find_base(&self, group: GroupId, newer_count: usize) -> Option<Base> {
+        self.catalog.list_bases(group).iter().rev().nth(newer_count).copied()
+    }
+
+    /// Reads each of `bases`, and the entries that continue it, into its sink. It fails if the store or a
+    /// sink does, so an outage is never taken for the end of a log.
+    pub async fn read_backups<S: ChunkSink>(
+        &self,
+        bases: Vec<(GroupId, Base, S)>,
+    ) -> Result<ArchivedBackups<S>, ArchiveError> {
+        let reads = stream::iter(bases).map(|(group, base, sink)| async move {
+            self.read_base(group, base, sink).await.map(|backup| (group, backup))
+        });
+        let mut backups: BTreeMap<_, _> =
+            reads.buffer_unordered(MAX_CONCURRENT_BASES).try_collect().await?;
+        let bases = backups.iter().filter_map(|(group, it)| Some((*group, it.as_ref().ok()?.base)));
+        let bases = &BTreeMap::from_iter(bases);
+        let ranges = bases.iter().map(|(group, base)| self.catalog.find_object_range(*group, base));
+        let ranges = BTreeSet::from_iter(ranges.map(|range| (range.start, range.end)));
+        let numbers = ranges.into_iter().scan(0, |next_number: &mut u64, (start, end)| {
+            Some(start.max(std::mem::replace(next_number, end.max(*next_number)))..end)
+        });
+        let objects = stream::iter(numbers.flatten()).map(|number| async move {
+            (number, ignore_damage(retry_read(|| self.read_sections(number, bases)).await))
+        });
+        let (mut objects, mut damaged_objects) =
+            (objects.buffered(MAX_CONCURRENT_LOG_OBJECTS), Vec::new());
+        while let Some((number, sections)) = objects.next().await {
+            let sections = sections?.unwrap_or(vec![None]);
+            if sections.contains(&None) {
+                damaged_objects.push(format_log_name(number));
+            }
+            for (group, bytes) in sections.into_iter().flatten() {
+                let Some(Ok(backup)) = backups.get_mut(&group) else { continue };
+                for chunk in backup.editor.append_entries(&bytes).unwrap_or_default() {
+                    backup.sink.write_chunk(chunk).map_err(ArchiveError::Output)?;
+                }
+            }
+        }
+        let mut finished = BTreeMap::new();
+        for (group, backup) in backups {
+            let result = match backup.and_then(|it| Ok((it.editor.finish()?, it.sink))) {
+                Ok((end, mut sink)) => {
+                    Ok(sink.write_chunk(end).map(|()| sink).map_err(ArchiveError::Output)?)
+                }
+                Err(cause) => Err(cause),
+            };
+            finished.insert(group, result);
+        }
+        Ok(ArchivedBackups { backups: finished, damaged_objects })
+    }
+
+    async fn read_base<S: ChunkSink>(
+        &self,
+        group: GroupId,
+        base: Base,
+        mut sink: S,
+    ) -> Result<Result<OpenBackup<S>, String>, ArchiveError> {
+        let mut editor = BackupEditor::default();
+        for index in 0..base.part_count {
+            let name = PartName { group, first_object: base.first_object, base_id: base.id, index };
+            let Some(part) = ignore_damage(retry_read(|| self.read_part(name)).await)? else {
+                return Ok(Err(format!("{} is missing or damaged", name.format())));
+            };
+            for chunk in part.chunks {
+                match editor.filter_chunk(chunk) {
+                    Ok(Some(chunk)) => sink.write_chunk(chunk).map_err(ArchiveError::Output)?,
+                    Ok(None) => {}
+                    Err(cause) => return Ok(Err(cause)),
+                }
+            }
+        }
+        Ok(Ok(OpenBackup { base, editor, sink }))
+    }
+
+    async fn read_part(&self, name: PartName) -> Result<BasePart, ArchiveError> {
+        let text = name.format();
+        let length = self.part_lengths.get(&text).filter(|it| (1..=MAX_RECORD_BYTES).contains(it));
+        let length = length.ok_or_else(|| ArchiveError::Missing(text.clone()))?;
+        let part = decode_record::<BasePart>(&self.store.read_range(&text, 0..*length).await?);
+        let part = part.filter(|part| (part.base_id, part.index) == (name.base_id, name.index));
+        part.ok_or(ArchiveError::Damaged(text))
+    }
+
+    /// Returns the sections of log object `number` that may continue `bases`, with `None` for a damaged one.
+    async fn read_sections(
+        &self,
+        number: u64,
+        bases: &BTreeMap<GroupId, Base>,
+    ) -> Result<Vec<Option<(GroupId, Bytes)>>, ArchiveError> {
+        let (header, record_length) = self.store.read_log_header(number).await?;
+        let sections =
+            Vec::from_iter(header.locate_sections(record_length).filter(|(section, _)| {
+                let base = bases.get(&section.group);
+                base.is_some_and(|base| {
+                    base.run_id == section.run_id && base.first_object <= number
+                })
+            }));
+        let (Some((_, first)), Some((_, last))) = (sections.first(), sections.last()) else {
+            return Ok(Vec::new());
+        };
+        let bytes = self.store.read_range(&format_log_name(number), first.start..last.end).await?;
+        Ok(Vec::from_iter(sections.iter().map(|(section, range)| {
+            let bytes = bytes
+                .slice((range.start - first.start) as usize..(range.end - first.start) as usize);
+            section.has_contents(&bytes).then_some((section.group, bytes))
+        })))
+    }
+}

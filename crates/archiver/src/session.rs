@@ -1,0 +1,214 @@
+//! A *session*: the archiver's work from one load of the catalog until the store contradicts it.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_node::NodeContext;
+use buttonwood_protocol::{ChainId, GroupId};
+use buttonwood_runtime::Backoff;
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::ArchiverSettings;
+use crate::base_copier::{BaseSlots, copy_bases};
+use crate::catalog::Catalog;
+use crate::expiry::plan_expiry;
+use crate::format::{BASE_DIRECTORY, format_log_name};
+use crate::state::ArchiveState;
+use crate::status::StatusBoard;
+use crate::store::{ArchiveError, ArchiveStore, LoadedCatalog};
+use crate::tailer::follow_log;
+
+const OBJECT_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the groups that need a base or another replica are told so. It sends no message.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MIN_SESSION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SESSION_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_DELETIONS: usize = 8;
+
+/// Wakes the two tasks of one group.
+#[derive(Default)]
+pub(crate) struct GroupSignals {
+    /// The aggregator has certified an epoch that has not arrived.
+    pub is_overdue: Notify,
+    pub is_base_due: Notify,
+}
+
+pub(crate) struct Session {
+    pub context: NodeContext,
+    pub settings: ArchiverSettings,
+    pub store: ArchiveStore,
+    pub board: Arc<StatusBoard>,
+    pub state: Mutex<ArchiveState>,
+    /// Notified when the pending entries have been taken.
+    pub is_sealed: Notify,
+    pub base_slots: BaseSlots,
+    /// The `first_object` of each base that is being copied.
+    pub running_bases: Mutex<BTreeMap<GroupId, u64>>,
+}
+
+/// A whole catalog that the store has confirmed.
+#[derive(Default)]
+struct StoredCatalog {
+    catalog: Catalog,
+    /// No base that the catalog lacks needs an earlier log object.
+    min_needed_object: u64,
+}
+
+pub(crate) async fn run_sessions(
+    context: NodeContext,
+    settings: ArchiverSettings,
+    store: ArchiveStore,
+    board: Arc<StatusBoard>,
+) {
+    let mut backoff = Backoff::new(MIN_SESSION_INTERVAL, MAX_SESSION_INTERVAL);
+    loop {
+        backoff.wait_for_attempt(MAX_SESSION_INTERVAL).await;
+        let Err(error) = run_session(context.clone(), settings, store.clone(), board.clone()).await;
+        board.set_write_error(Some(error.to_string()));
+    }
+}
+
+async fn run_session(
+    context: NodeContext,
+    settings: ArchiverSettings,
+    store: ArchiveStore,
+    board: Arc<StatusBoard>,
+) -> Result<Infallible, ArchiveError> {
+    let LoadedCatalog { catalog, next_object, has_gap } = store.load_catalog().await?;
+    board.publish_cut(&catalog);
+    let damaged_groups = Vec::from_iter(catalog.tails.keys().copied().filter(|_| has_gap));
+    let mut state = ArchiveState::new(catalog, next_object, settings);
+    for group in damaged_groups {
+        state.end_run(group, context.get_host().get_random_u64());
+        board.damaged_runs.inc();
+    }
+    let (is_sealed, base_slots, running_bases) = Default::default();
+    let state = Mutex::new(state);
+    let session =
+        Session { context, settings, store, board, state, is_sealed, base_slots, running_bases };
+    let (session, (sender, receiver)) = (Arc::new(session), watch::channel(Default::default()));
+    tokio::select! {
+        biased;
+        result = session.write_log_objects(sender) => result,
+        result = session.expire_objects(receiver) => result,
+        never = session.supervise_groups() => match never {},
+    }
+}
+
+impl Session {
+    /// Starts each group's tasks, and wakes those that have work.
+    async fn supervise_groups(self: &Arc<Self>) -> Infallible {
+        let (mut tasks, mut groups) = (JoinSet::new(), BTreeMap::new());
+        loop {
+            let chains = (0..self.context.registry.get().get_chain_count()).map(ChainId);
+            let all_groups = [GroupId::Aggregator].into_iter().chain(chains.map(GroupId::Chain));
+            for group in all_groups.skip(groups.len()) {
+                let signals = Arc::<GroupSignals>::default();
+                tasks.spawn(follow_log(self.clone(), group, signals.clone()));
+                tasks.spawn(copy_bases(self.clone(), group, signals.clone()));
+                groups.insert(group, signals);
+            }
+            self.wake_groups(&groups);
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    fn wake_groups(&self, groups: &BTreeMap<GroupId, Arc<GroupSignals>>) {
+        let mut state = self.state.lock();
+        for group in state.list_overdue_groups(Instant::now()) {
+            groups.get(&group).inspect(|it| it.is_overdue.notify_waiters());
+        }
+        for (_, signals) in groups.iter().filter(|(group, _)| state.is_base_due(**group)) {
+            signals.is_base_due.notify_waiters();
+        }
+    }
+
+    async fn write_log_objects(
+        &self,
+        stored: watch::Sender<Arc<StoredCatalog>>,
+    ) -> Result<Infallible, ArchiveError> {
+        let mut ticks = interval(OBJECT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            // First, because a base that ends meanwhile is then in the catalog or in this minimum.
+            let min_needed_object = self.running_bases.lock().values().copied().min();
+            let sealed = self.state.lock().seal_object(self.store.network, Instant::now());
+            let Some(sealed) = sealed else { continue };
+            self.is_sealed.notify_waiters();
+            let (header, bytes) = self.context.get_host().run_blocking(|| sealed.encode()).await;
+            let length = bytes.len() as u64;
+            self.write_until_stored(&format_log_name(header.number), bytes.into()).await?;
+            self.board.log_bytes.inc_by(length);
+            self.board.publish_cut(&header.catalog);
+            self.board.set_write_error(None);
+            if header.has_whole_catalog {
+                let min_needed_object = min_needed_object.unwrap_or(u64::MAX).min(header.number);
+                stored.send_replace(Arc::new(StoredCatalog {
+                    catalog: header.catalog,
+                    min_needed_object,
+                }));
+            }
+        }
+    }
+
+    /// Fails only if the store has other bytes under `name`, which can then never be written.
+    async fn write_until_stored(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+        let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        loop {
+            match self.store.write_object(name, bytes.clone()).await {
+                result @ (Ok(()) | Err(ArchiveError::Damaged(_))) => return result,
+                Err(error) => self.board.set_write_error(Some(error.to_string())),
+            }
+            sleep(backoff.take_delay()).await;
+        }
+    }
+
+    /// Fails only if another archiver is ahead, whose objects this one's catalog would expire.
+    async fn expire_objects(
+        &self,
+        mut stored: watch::Receiver<Arc<StoredCatalog>>,
+    ) -> Result<Infallible, ArchiveError> {
+        loop {
+            stored.changed().await.expect("the writer runs as long as the session");
+            let catalog = stored.borrow_and_update().clone();
+            match self.delete_expired_objects(&catalog).await {
+                Err(error @ ArchiveError::Superseded(_)) => return Err(error),
+                result => self.board.set_expiry_error(result.err().map(|it| it.to_string())),
+            }
+        }
+    }
+
+    async fn delete_expired_objects(&self, stored: &StoredCatalog) -> Result<(), ArchiveError> {
+        let parts = self.store.list_objects(BASE_DIRECTORY).await?;
+        let numbers = self.store.list_log_numbers().await?;
+        if let Some(&number) = numbers.last().filter(|it| **it >= self.state.lock().next_object) {
+            return Err(ArchiveError::Superseded(format_log_name(number)));
+        }
+        let StoredCatalog { catalog, min_needed_object } = stored;
+        let retention_objects = self.settings.retention_seconds.into();
+        let plan = plan_expiry(catalog, *min_needed_object, retention_objects, &numbers, &parts);
+        for (group, run_id) in plan.damaged_runs {
+            let mut state = self.state.lock();
+            if state.catalog.tails.get(&group).is_some_and(|tail| tail.run_id == run_id) {
+                tracing::warn!(%group, "the store has lost an object; copying a new base");
+                state.end_run(group, self.context.get_host().get_random_u64());
+                self.board.damaged_runs.inc();
+            }
+        }
+        let delete_object = async |name: String| {
+            self.store.delete_object(&name).await.map(|()| _ = self.board.deleted_objects.inc())
+        };
+        let names = stream::iter(plan.expired_names.into_iter().map(Ok));
+        names.try_for_each_concurrent(MAX_CONCURRENT_DELETIONS, delete_object).await
+    }
+}

@@ -1,0 +1,230 @@
+//! [`ArchiveState`]: decides what each log object holds, and which groups need a base. No IO.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use buttonwood_protocol::{ChainId, GroupId, Height, NetworkId};
+use buttonwood_replication::{AppliedMark, LogPosition};
+use tokio::time::Instant;
+
+use crate::ArchiverSettings;
+use crate::catalog::{Base, Catalog, Tail};
+use crate::cut_tracker::CutTracker;
+use crate::format::{LogHeader, Section, encode_record};
+
+/// From this total on, only a group below its equal share of it may add entries.
+const MAX_PENDING_BYTES: usize = 128 << 20;
+/// Bounds the objects that a start reads.
+const MAX_OBJECTS_PER_CATALOG: u64 = 32;
+/// A base is due early once the log since the last one exceeds both this and that base.
+const MIN_LOG_BYTES_FOR_BASE: u64 = 256 << 20;
+/// A large group's bases are due less often, so that their age alone causes at most this rate.
+const MAX_BASE_BYTES_PER_SECOND: u64 = 256 << 10;
+
+struct PendingSection {
+    run_id: u64,
+    bytes: Vec<u8>,
+}
+
+pub(crate) struct ArchiveState {
+    /// Includes the entries that are not stored yet.
+    pub catalog: Catalog,
+    pub next_object: u64,
+    settings: ArchiverSettings,
+    sections: BTreeMap<GroupId, Vec<PendingSection>>,
+    /// Of `sections`.
+    pending_bytes: usize,
+    changed_tails: BTreeSet<GroupId>,
+    changed_bases: BTreeSet<GroupId>,
+    /// The log object from which the next whole catalog is due.
+    next_catalog_object: u64,
+    /// Since each group's last base, or since the start.
+    log_bytes: BTreeMap<GroupId, u64>,
+    cut_tracker: CutTracker,
+}
+
+/// A log object that has its number, but may not be stored yet.
+pub(crate) struct SealedObject {
+    pub header: LogHeader,
+    sections: Vec<(GroupId, PendingSection)>,
+}
+
+impl SealedObject {
+    /// Computes the sections' checksums, so the caller should hold no lock.
+    pub fn encode(self) -> (LogHeader, Vec<u8>) {
+        let Self { mut header, sections } = self;
+        let describe =
+            |(group, it): &(_, PendingSection)| Section::new(*group, it.run_id, &it.bytes);
+        header.sections = sections.iter().map(describe).collect();
+        let mut bytes = encode_record(&header);
+        bytes.reserve_exact(sections.iter().map(|(_, section)| section.bytes.len()).sum());
+        sections.into_iter().for_each(|(_, section)| bytes.extend_from_slice(&section.bytes));
+        (header, bytes)
+    }
+}
+
+impl ArchiveState {
+    pub fn new(catalog: Catalog, next_object: u64, settings: ArchiverSettings) -> Self {
+        Self {
+            catalog,
+            next_object,
+            settings,
+            sections: BTreeMap::new(),
+            pending_bytes: 0,
+            changed_tails: BTreeSet::new(),
+            changed_bases: BTreeSet::new(),
+            next_catalog_object: next_object,
+            log_bytes: BTreeMap::new(),
+            cut_tracker: CutTracker::default(),
+        }
+    }
+
+    /// A group that floods the archiver takes nothing from the others' shares.
+    pub fn has_capacity(&self, group: GroupId) -> bool {
+        self.pending_bytes < MAX_PENDING_BYTES
+            || self
+                .sections
+                .get(&group)
+                .into_iter()
+                .flatten()
+                .map(|it| it.bytes.len())
+                .sum::<usize>()
+                < MAX_PENDING_BYTES / self.catalog.tails.len().max(1)
+    }
+
+    /// Continues the group's log at its present position, in a run that needs a new base.
+    pub fn end_run(&mut self, group: GroupId, run_id: u64) {
+        self.catalog.end_run(group, run_id);
+        self.changed_tails.insert(group);
+        self.changed_bases.insert(group);
+    }
+
+    /// Continues the group's log after `position`, in a run that needs a new base.
+    pub fn start_run(&mut self, group: GroupId, run_id: u64, position: LogPosition) {
+        self.end_run(group, run_id);
+        let tail = Tail { run_id, position, height: Height(0), end_object: self.next_object };
+        self.catalog.tails.insert(group, tail);
+        if group == GroupId::Aggregator {
+            self.cut_tracker = CutTracker::default();
+        }
+    }
+
+    /// Adds the entries up to `end` that `encode_entries` writes. They continue the group's run.
+    pub fn add_entries(
+        &mut self,
+        group: GroupId,
+        end: LogPosition,
+        mark: Option<AppliedMark>,
+        now: Instant,
+        encode_entries: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let tail = self.catalog.tails.get_mut(&group).expect("the group's run has started");
+        if tail.position != end {
+            let sections = self.sections.entry(group).or_default();
+            if sections.last().is_none_or(|section| section.run_id != tail.run_id) {
+                sections.push(PendingSection { run_id: tail.run_id, bytes: Vec::new() });
+            }
+            let bytes = &mut sections.last_mut().expect("a section was pushed").bytes;
+            let previous_length = bytes.len();
+            encode_entries(bytes);
+            self.pending_bytes += bytes.len() - previous_length;
+            *self.log_bytes.entry(group).or_default() += (bytes.len() - previous_length) as u64;
+            (tail.position, tail.end_object) = (end, self.next_object + 1);
+        }
+        match (group, mark) {
+            (GroupId::Chain(_), Some(AppliedMark::Epoch(height))) => tail.height = height,
+            (GroupId::Aggregator, Some(AppliedMark::Checkpoint(mark))) => {
+                self.cut_tracker.add_mark(mark, end.index, now);
+            }
+            _ => {}
+        }
+        self.changed_tails.insert(group);
+    }
+
+    /// Returns `false`, and changes nothing, if the base's run has ended meanwhile.
+    pub fn add_base(&mut self, group: GroupId, base: Base) -> bool {
+        let is_current = self.catalog.tails.get(&group).is_some_and(|it| it.run_id == base.run_id);
+        if is_current {
+            let base = Base { recorded_object: self.next_object, ..base };
+            self.catalog.bases.entry(group).or_default().push(base);
+            self.changed_bases.insert(group);
+            self.log_bytes.remove(&group);
+        }
+        is_current
+    }
+
+    pub fn is_base_due(&self, group: GroupId) -> bool {
+        let Some(tail) = self.catalog.tails.get(&group) else { return false };
+        let Some(base) = self.catalog.iterate_current_bases(group).next_back() else { return true };
+        let interval = u64::from(self.settings.base_interval_seconds)
+            .max(base.byte_count / MAX_BASE_BYTES_PER_SECOND);
+        // The random id spreads the groups' bases over time.
+        let interval = interval - base.id % (interval / 2 + 1);
+        let log_bytes = self.log_bytes.get(&group).copied().unwrap_or(0);
+        tail.position.index > base.last_index
+            && (self.next_object.saturating_sub(base.recorded_object) >= interval
+                || log_bytes >= base.byte_count.max(MIN_LOG_BYTES_FOR_BASE))
+    }
+
+    /// Lists the chains whose certified entries are overdue.
+    pub fn list_overdue_groups(&mut self, now: Instant) -> Vec<GroupId> {
+        let heights =
+            self.cut_tracker.find_due_mark(now).into_iter().flat_map(|it| &it.certified_heights);
+        let heights = (0..).map(|chain| GroupId::Chain(ChainId(chain))).zip(heights);
+        let overdue = heights.filter(|(group, height)| {
+            self.catalog.tails.get(group).is_none_or(|tail| tail.height < **height)
+        });
+        overdue.map(|(group, _)| group).collect()
+    }
+
+    /// Returns whether the newest cut has changed.
+    fn update_cut(&mut self, now: Instant) -> bool {
+        let Some(cut) = self.cut_tracker.find_cut(&self.catalog, self.next_object, now) else {
+            return false;
+        };
+        let is_known = self.catalog.cut.as_ref().is_some_and(|known| {
+            (known.time_ms, known.sequence, &known.missing_chains)
+                == (cut.time_ms, cut.sequence, &cut.missing_chains)
+        });
+        if !is_known {
+            if cut.missing_chains.is_empty() {
+                self.catalog.complete_cut_time_ms = Some(cut.time_ms);
+            }
+            self.catalog.cut = Some(cut);
+        }
+        !is_known
+    }
+
+    /// Returns `None` if nothing has changed since the last object.
+    pub fn seal_object(&mut self, network: NetworkId, now: Instant) -> Option<SealedObject> {
+        if !self.update_cut(now) && self.changed_tails.is_empty() && self.changed_bases.is_empty() {
+            return None;
+        }
+        let (number, retention_objects) =
+            (self.next_object, self.settings.retention_seconds.into());
+        let has_whole_catalog = number >= self.next_catalog_object;
+        let (tails, bases) = (take(&mut self.changed_tails), take(&mut self.changed_bases));
+        let catalog = if has_whole_catalog {
+            self.next_catalog_object = number + MAX_OBJECTS_PER_CATALOG.min(retention_objects);
+            self.catalog.drop_expired_bases(retention_objects);
+            self.catalog.clone()
+        } else {
+            let whole = &self.catalog;
+            Catalog {
+                tails: tails.iter().filter_map(|it| Some((*it, *whole.tails.get(it)?))).collect(),
+                bases: bases.iter().map(|it| (*it, whole.list_bases(*it).to_vec())).collect(),
+                cut: whole.cut.clone(),
+                ..*whole
+            }
+        };
+        (self.next_object, self.pending_bytes) = (number + 1, 0);
+        let sections = take(&mut self.sections).into_iter();
+        let sections = sections.flat_map(|(group, it)| it.into_iter().map(move |it| (group, it)));
+        let header =
+            LogHeader { network, number, has_whole_catalog, catalog, sections: Vec::new() };
+        Some(SealedObject { header, sections: sections.collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests;

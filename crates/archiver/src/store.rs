@@ -1,0 +1,161 @@
+//! [`ArchiveStore`]: the archive's requests to the object store, with their timeouts and checks.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_protocol::NetworkId;
+use buttonwood_runtime::ObjectStore;
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use crate::catalog::Catalog;
+use crate::format::{
+    LOG_DIRECTORY, LogHeader, PREFIX_BYTES, decode_record, format_log_name, parse_log_name,
+    read_record_length,
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const LIST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A request gets another second for each of these.
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+/// Bounds what a damaged length can make a reader download.
+pub(crate) const MAX_RECORD_BYTES: u64 = 256 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("the object store failed for {name}: {cause}")]
+    Unavailable { name: String, cause: io::Error },
+    #[error("the object store lacks {0}")]
+    Missing(String),
+    #[error("{0} in the object store is damaged, or is not what the archiver wrote")]
+    Damaged(String),
+    #[error("the archive is of network {0}; give each network its own prefix")]
+    OtherNetwork(NetworkId),
+    #[error("another archiver has written {0}")]
+    Superseded(String),
+    #[error("cannot write what was read from the archive: {0}")]
+    Output(io::Error),
+}
+
+/// What the log objects say about the archive.
+pub(crate) struct LoadedCatalog {
+    pub catalog: Catalog,
+    /// The number after the last log object, intact or not.
+    pub next_object: u64,
+    /// Whether an intact object follows one that is missing or damaged.
+    pub has_gap: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct ArchiveStore {
+    store: Arc<dyn ObjectStore>,
+    pub network: NetworkId,
+}
+
+async fn run_request<T>(
+    name: &str,
+    limit: Duration,
+    request: impl Future<Output = io::Result<T>>,
+) -> Result<T, ArchiveError> {
+    let result = timeout(limit, request).await.unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()));
+    result.map_err(|cause| match cause.kind() {
+        ErrorKind::NotFound => ArchiveError::Missing(name.to_owned()),
+        ErrorKind::UnexpectedEof => ArchiveError::Damaged(name.to_owned()),
+        _ => ArchiveError::Unavailable { name: name.to_owned(), cause },
+    })
+}
+
+fn compute_timeout(byte_count: u64) -> Duration {
+    REQUEST_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
+}
+
+/// Turns the error of an object that is missing or damaged into `None`.
+pub(crate) fn ignore_damage<T>(result: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match result {
+        Err(ArchiveError::Missing(_) | ArchiveError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl ArchiveStore {
+    pub fn new(store: Arc<dyn ObjectStore>, network: NetworkId) -> Self {
+        Self { store, network }
+    }
+
+    pub async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        let limit = compute_timeout(range.end - range.start);
+        run_request(name, limit, self.store.read_range(name, range)).await
+    }
+
+    /// Succeeds only once the store has returned exactly `contents` for `name`.
+    pub async fn write_object(&self, name: &str, contents: Bytes) -> Result<(), ArchiveError> {
+        let length = contents.len() as u64;
+        let request = self.store.create_object(name, contents.clone());
+        run_request(name, compute_timeout(length), request).await?;
+        let is_equal = self.read_range(name, 0..length).await? == contents;
+        is_equal.then_some(()).ok_or_else(|| ArchiveError::Damaged(name.to_owned()))
+    }
+
+    pub async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
+        run_request(name, REQUEST_TIMEOUT, self.store.delete_object(name)).await
+    }
+
+    /// Returns the length of each object in `directory`.
+    pub async fn list_objects(
+        &self,
+        directory: &str,
+    ) -> Result<BTreeMap<String, u64>, ArchiveError> {
+        run_request(directory, LIST_TIMEOUT, self.store.list_objects(directory)).await
+    }
+
+    /// In ascending order.
+    pub async fn list_log_numbers(&self) -> Result<Vec<u64>, ArchiveError> {
+        let names = self.list_objects(LOG_DIRECTORY).await?;
+        Ok(names.keys().filter_map(|name| parse_log_name(name)).collect())
+    }
+
+    /// Also returns the offset of the object's first section.
+    pub async fn read_log_header(&self, number: u64) -> Result<(LogHeader, u64), ArchiveError> {
+        let name = format_log_name(number);
+        let report_damage = || ArchiveError::Damaged(name.clone());
+        let length = read_record_length(&self.read_range(&name, 0..PREFIX_BYTES).await?);
+        let length = length.filter(|it| *it <= MAX_RECORD_BYTES).ok_or_else(report_damage)?;
+        match decode_record::<LogHeader>(&self.read_range(&name, 0..length).await?) {
+            Some(header) if header.network != self.network => {
+                Err(ArchiveError::OtherNetwork(header.network))
+            }
+            Some(header) if header.number == number => Ok((header, length)),
+            _ => Err(report_damage()),
+        }
+    }
+
+    /// Reads the newest whole catalog and the changes after it.
+    pub async fn load_catalog(&self) -> Result<LoadedCatalog, ArchiveError> {
+        let numbers = self.list_log_numbers().await?;
+        let next_object = numbers.last().map_or(0, |number| number + 1);
+        let mut headers = Vec::new();
+        for &number in numbers.iter().rev() {
+            let Some((header, _)) = ignore_damage(self.read_log_header(number).await)? else {
+                continue;
+            };
+            headers.push((number, header.catalog));
+            if !header.has_whole_catalog {
+                continue;
+            }
+            let intact_count = headers.len() as u64;
+            let has_gap = headers[0].0 - number + 1 != intact_count;
+            let mut catalog = Catalog::default();
+            headers.into_iter().rev().for_each(|(_, changes)| catalog.apply_changes(changes));
+            if next_object - number != intact_count {
+                // An object that could not be read may still have any group's last entries.
+                catalog.tails.values_mut().for_each(|tail| tail.end_object = next_object);
+            }
+            return Ok(LoadedCatalog { catalog, next_object, has_gap });
+        }
+        let catalog = Catalog { first_object: next_object, ..Catalog::default() };
+        Ok(LoadedCatalog { catalog, next_object, has_gap: false })
+    }
+}
