@@ -5,6 +5,7 @@
 //! epoch. It sends again only what an answer lists as missing. The [`ClaimSink`] verifies every bundle,
 //! and no relayer's message makes a source forget a range.
 
+mod bundle_queue;
 mod exit_log;
 mod filter;
 mod links;
@@ -19,6 +20,7 @@ pub mod wire;
 
 use std::sync::Arc;
 
+pub use bundle_queue::BundleQueue;
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::VersionedPolicy;
 pub use exit_log::ExitLog;

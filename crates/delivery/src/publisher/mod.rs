@@ -3,6 +3,7 @@
 mod bundling;
 mod pair;
 mod recent_epochs;
+mod relayer_comparison;
 mod routers;
 mod state;
 

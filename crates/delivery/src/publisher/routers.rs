@@ -6,6 +6,8 @@ use std::time::Duration;
 use buttonwood_protocol::{ChainId, NodeId};
 use tokio::time::Instant;
 
+use super::relayer_comparison::{ComparisonStep, MIN_SLOW_RECEIPT, RelayerComparison};
+
 /// A relayer is silent after this long without a message while a receipt is outstanding.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(220);
 /// The timeout grows by this multiple of the longest recent wait for a receipt, at any relayer.
@@ -16,6 +18,10 @@ const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long other relayers are preferred to one that was silent, and to one that has lost bundles.
 const SILENCE_PENALTY: Duration = Duration::from_secs(60);
 const LOSS_PENALTY: Duration = Duration::from_secs(300);
+/// Likewise for one that is slower than another. At most half of the relayers count as slow.
+const SLOWNESS_PENALTY: Duration = Duration::from_secs(60);
+/// A receipt's weight in its relayer's average is one in this many.
+const RECEIPT_SMOOTHING: u32 = 4;
 /// One destination may lie about a loss. The reports of this many count for all destinations.
 const MIN_LOSS_REPORTS: usize = 3;
 /// For this long, or until it reports a subscription, nothing goes to a relayer that lacks the destination.
@@ -39,6 +45,15 @@ pub(super) struct Routers {
     filtering_chains: BTreeSet<ChainId>,
     /// The longest recent wait for a receipt, and when it was recorded.
     receipt_wait: Option<(Duration, Instant)>,
+    comparison: RelayerComparison,
+}
+
+/// A push without a receipt.
+struct Push {
+    size_bytes: usize,
+    /// The destinations whose filter it only checks.
+    checked_chains: Vec<ChainId>,
+    sent_at: Instant,
 }
 
 #[derive(Default)]
@@ -49,15 +64,22 @@ struct Relayer {
     was_silent: bool,
     has_listed_filtering_chains: bool,
     penalty_end: Option<Instant>,
+    slowness_end: Option<Instant>,
+    /// From a push to its receipt.
+    mean_receipt_time: Duration,
     /// By destination, until when it is avoided, and until when it is not used.
     losses: BTreeMap<ChainId, Instant>,
     unreachable: BTreeMap<ChainId, Instant>,
-    /// The size of each push without a receipt, with the destinations whose filter it only checks.
-    pushes: VecDeque<(usize, Vec<ChainId>)>,
-    /// The sum of those sizes.
+    pushes: VecDeque<Push>,
     unreceipted_bytes: usize,
     /// While a receipt is outstanding, the start of the wait for a message, and the time to give up.
     wait: Option<(Instant, Instant)>,
+}
+
+impl Relayer {
+    fn is_slow(&self, now: Instant) -> bool {
+        self.slowness_end.is_some_and(|end| end > now)
+    }
 }
 
 impl Routers {
@@ -152,7 +174,7 @@ impl Routers {
                 true => (relayer.rank + destination.0 as usize) % self.nearby_count,
                 false => relayer.rank,
             };
-            let key = (relayer.is_silent, loss_end, penalty_end, rank);
+            let key = (relayer.is_silent, loss_end, penalty_end, relayer.is_slow(now), rank);
             (relayer.is_connected && unreachable_end.is_none()).then_some((key, *node, relayer))
         })
     }
@@ -167,7 +189,7 @@ impl Routers {
     ) {
         let deadline = now + self.compute_receipt_timeout(stretch, now);
         let relayer = self.relayers.get_mut(&node).expect("the relayer was selected");
-        relayer.pushes.push_back((size_bytes, checked_chains));
+        relayer.pushes.push_back(Push { size_bytes, checked_chains, sent_at: now });
         relayer.unreceipted_bytes += size_bytes;
         relayer.wait.get_or_insert((now, deadline));
     }
@@ -190,13 +212,52 @@ impl Routers {
         let relayer = self.relayers.get_mut(&node).expect("it has just been read");
         let was_full = relayer.unreceipted_bytes >= MAX_UNRECEIPTED_LOOKUP_BYTES;
         let count = relayer.pushes.len().min(receipt_count as usize);
-        for (size_bytes, chains) in relayer.pushes.drain(..count) {
-            relayer.unreceipted_bytes -= size_bytes;
-            checked_chains.extend(chains);
+        for push in relayer.pushes.drain(..count) {
+            relayer.unreceipted_bytes -= push.size_bytes;
+            checked_chains.extend(push.checked_chains);
+            let earlier_time = relayer.mean_receipt_time * (RECEIPT_SMOOTHING - 1);
+            relayer.mean_receipt_time = (earlier_time + (now - push.sent_at)) / RECEIPT_SMOOTHING;
+            self.comparison.record_receipt(node, push.sent_at, now);
         }
         relayer.wait = (!relayer.pushes.is_empty()).then_some((now, deadline));
         relayer.is_silent = false;
         was_full && relayer.unreceipted_bytes < MAX_UNRECEIPTED_LOOKUP_BYTES
+    }
+
+    /// Returns the relayers to which an empty push has to go now. Call it about once a second.
+    pub fn compare_relayers(&mut self, now: Instant) -> Option<[NodeId; 2]> {
+        if self.comparison.may_start(now)
+            && let Some([suspect, other]) = self.select_comparison(now)
+        {
+            self.comparison.start_comparison(suspect, other);
+        }
+        match self.comparison.advance(now)? {
+            ComparisonStep::Probe(relayers) => {
+                relayers.iter().all(|node| self.relayers[node].is_connected).then_some(relayers)
+            }
+            ComparisonStep::FoundSlow(node) => {
+                let relayer = self.relayers.get_mut(&node)?;
+                relayer.slowness_end = Some(now + SLOWNESS_PENALTY);
+                relayer.mean_receipt_time = Duration::ZERO;
+                None
+            }
+        }
+    }
+
+    /// Returns the relayer with the slowest receipts if they are slow, and one that could replace it.
+    fn select_comparison(&self, now: Instant) -> Option<[NodeId; 2]> {
+        let is_usable = |relayer: &Relayer| {
+            relayer.is_connected && !relayer.is_slow(now) && relayer.penalty_end <= Some(now)
+        };
+        let usable = self.relayers.iter().filter(|(_, relayer)| is_usable(relayer));
+        let (&suspect, relayer) = usable.clone().max_by_key(|(_, it)| it.mean_receipt_time)?;
+        let slow_count = self.relayers.values().filter(|relayer| relayer.is_slow(now)).count();
+        if relayer.mean_receipt_time < MIN_SLOW_RECEIPT || slow_count >= self.relayers.len() / 2 {
+            return None;
+        }
+        let mut others = Vec::from_iter(usable.filter(|(node, _)| **node != suspect));
+        others.sort_by_key(|(_, relayer)| relayer.rank);
+        Some([suspect, *others[self.comparison.count.checked_rem(others.len())?].0])
     }
 
     pub fn get_receipt_deadline(&self) -> Option<Instant> {

@@ -794,6 +794,11 @@ impl PublisherState {
 
     fn send_periodic_notices(&mut self, now: Instant) {
         self.routers.remove_expired_entries(now);
+        for relayer in self.routers.compare_relayers(now).into_iter().flatten() {
+            self.routers.record_push(relayer, (0, Vec::new()), self.stretch, now);
+            let probe = RouterRequest::Push { context: Bytes::new(), bundles: Vec::new() };
+            self.requests.push((relayer, probe));
+        }
         let min_age = MIN_NOTICE_AGE.mul_f64(self.stretch).min(MAX_NOTICE_AGE);
         // A silent relayer may only be slow. If another one works, an urgent notice has gone through that.
         let get_min_age = |it| if self.routers.is_silent(it) { MAX_NOTICE_AGE } else { min_age };

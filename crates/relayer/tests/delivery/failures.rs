@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use buttonwood_protocol::NodeId;
 use buttonwood_protocol::testing::build_withdrawal;
 use buttonwood_runtime::simulation::Failure;
 
@@ -210,4 +211,39 @@ fn bundles_outlast_a_pause_of_all_relayers() {
     cluster.wait_for_credits(DESTINATION, 6, DELIVERY_TIMEOUT);
     assert_eq!(cluster.list_arrivals(SOURCE), [0, 1, 2, 3, 4, 5]);
     assert_eq!(cluster.get_chain(SOURCE).lock_state().lookup_count, lookup_count);
+}
+
+/// Publishes an exit every 200 ms, while `node` runs only for 10 ms of each 100. Returns each one's latency.
+fn measure_beside_slow_node(cluster: &mut Cluster, node: NodeId, exit_count: usize) -> Vec<u64> {
+    let (machine, mut elapsed_ms) = (cluster.machines[&node], 0);
+    let count_credits = |it: &Cluster| it.get_chain(DESTINATION).lock_state().credits.len();
+    Vec::from_iter((0..exit_count).map(|_| {
+        let (initial_count, mut latency_ms) = (count_credits(cluster), 0);
+        cluster.simulation.set_paused(machine, true);
+        cluster.publish_exits(SOURCE, 1);
+        for _ in 0..20 {
+            cluster.simulation.set_paused(machine, elapsed_ms % 100 < 90);
+            latency_ms += if count_credits(cluster) == initial_count { 10 } else { 0 };
+            cluster.run_for_ms(10);
+            elapsed_ms += 10;
+        }
+        latency_ms
+    }))
+}
+
+#[test]
+fn source_leaves_a_relayer_that_is_slower_than_another_but_never_silent() {
+    let latencies_ms = measure_beside_slow_node(&mut Cluster::start(), PRIMARY_RELAYER, 50);
+    assert!(latencies_ms[0] >= 100, "{latencies_ms:?}");
+    assert!(latencies_ms[25..].iter().all(|latency_ms| *latency_ms <= 30), "{latencies_ms:?}");
+}
+
+#[test]
+fn source_that_is_slow_itself_keeps_its_relayer() {
+    let mut cluster = Cluster::start();
+    measure_beside_slow_node(&mut cluster, get_replica(SOURCE, 0), 100);
+    cluster.run_for_ms(200);
+    cluster.simulation.set_paused(cluster.machines[&OTHER_RELAYER], true);
+    cluster.publish_exits(SOURCE, 1);
+    cluster.wait_for_credits(DESTINATION, 101, Duration::from_millis(40));
 }
