@@ -18,6 +18,7 @@ install_tool seaweedfs report_missing_seaweedfs weed version
 
 install_tool curl "install_debian_packages curl" curl --version
 install_tool xz "install_debian_packages xz-utils" xz --version
+install_tool libxml2 "install_debian_packages libxml2-utils" xmllint --version
 install_tool python=3.12 "install_debian_packages python3 python3-venv" \
   python3 -c 'import ensurepip, sys; sys.exit(sys.version_info < (3, 11))'
 install_tool nodejs=22 install_debian_node \

@@ -10,6 +10,7 @@ mod network;
 mod network_status;
 mod operation;
 mod readable;
+mod statement;
 mod transfer_status;
 mod wallet_record;
 

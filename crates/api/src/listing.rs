@@ -13,7 +13,8 @@ use buttonwood_protocol::{
 };
 
 use crate::field::{
-    parse_address, parse_amount, parse_chain, parse_height, parse_text, refuse_field, require_field,
+    describe_reference, parse_address, parse_amount, parse_chain, parse_height, parse_reference,
+    parse_text, refuse_field, require_field,
 };
 use crate::operation::{describe_claim_mode, parse_claim_mode};
 use crate::{ClaimWait, proto};
@@ -31,6 +32,7 @@ pub struct UnclaimedTransfer {
     /// Of the source's epoch.
     pub source_height: Height,
     pub timestamp_ms: u64,
+    pub booked_at_ms: u64,
 }
 
 /// A committed operation with a given transfer id.
@@ -42,10 +44,14 @@ pub struct TransferMatch {
 }
 
 pub fn parse_page_size(page_size: Option<u32>) -> Result<u32, ApiError> {
+    parse_bounded_page_size(page_size, MAX_PAGE_ITEMS)
+}
+
+pub fn parse_bounded_page_size(page_size: Option<u32>, max_size: usize) -> Result<u32, ApiError> {
     match page_size.unwrap_or(DEFAULT_PAGE_SIZE) {
-        size if (1..=MAX_PAGE_ITEMS).contains(&(size as usize)) => Ok(size),
+        size if (1..=max_size).contains(&(size as usize)) => Ok(size),
         size => {
-            let cause = format!("the value is {size}; it must be 1 to {MAX_PAGE_ITEMS}");
+            let cause = format!("the value is {size}; it must be 1 to {max_size}");
             Err(refuse_field("page_size", cause))
         }
     }
@@ -74,8 +80,13 @@ pub enum HistoryAnchor {
 }
 
 impl HistoryAnchor {
+    /// Released tokens never expire, so an entry without a reference has the hash that release 0.3.0 gave it.
     pub fn from_entry(entry: &HistoryEntry) -> Self {
-        Self::Entry(hash_parts(&[&encode(entry)]))
+        let epoch = (entry.id, entry.kind, entry.height, entry.timestamp_ms);
+        let route = (entry.source, entry.destination, entry.exit, entry.sender, entry.recipient);
+        let value = (entry.token, entry.amount, entry.transfer_id);
+        let reference = entry.reference.as_ref().map_or(&[][..], |it| it.as_bytes());
+        Self::Entry(hash_parts(&[&encode(&(epoch, route, value)), reference]))
     }
 }
 
@@ -126,22 +137,31 @@ pub fn parse_entry_kind(
 
 impl From<&HistoryEntry> for proto::HistoryEntry {
     fn from(entry: &HistoryEntry) -> Self {
-        Self {
-            page_token: format_page_token(Some(entry.id)),
-            checked_page_token: format_checked_page_token(entry),
-            kind: describe_entry_kind(entry.kind),
-            height: Some(entry.height.0),
-            timestamp_ms: Some(entry.timestamp_ms),
-            source: Some(entry.source.0),
-            destination: Some(entry.destination.0),
-            position: entry.exit.map(|(position, _)| position.0),
-            sender: entry.sender.to_string(),
-            recipient: entry.recipient.to_string(),
-            token: entry.token.to_string(),
-            amount: entry.amount.to_string(),
-            transfer_id: entry.transfer_id.to_string(),
-            claim_mode: entry.exit.map(|(_, mode)| describe_claim_mode(mode)).unwrap_or_default(),
-        }
+        let checked_page_token = format_checked_page_token(entry);
+        Self { checked_page_token, ..describe_unchecked_entry(entry) }
+    }
+}
+
+/// Leaves out `checked_page_token`, which costs a hash.
+pub(crate) fn describe_unchecked_entry(entry: &HistoryEntry) -> proto::HistoryEntry {
+    proto::HistoryEntry {
+        page_token: format_page_token(Some(entry.id)),
+        checked_page_token: String::new(),
+        kind: describe_entry_kind(entry.kind),
+        height: Some(entry.height.0),
+        timestamp_ms: Some(entry.timestamp_ms),
+        booked_at_ms: Some(entry.booked_at_ms),
+        source: Some(entry.source.0),
+        destination: Some(entry.destination.0),
+        position: entry.exit.map(|(position, _)| position.0),
+        sender: entry.sender.to_string(),
+        recipient: entry.recipient.to_string(),
+        token: entry.token.to_string(),
+        amount: entry.amount.to_string(),
+        transfer_id: entry.transfer_id.to_string(),
+        reference: describe_reference(entry.reference.as_ref()),
+        self_transfer: entry.is_self_transfer(),
+        claim_mode: entry.exit.map(|(_, mode)| describe_claim_mode(mode)).unwrap_or_default(),
     }
 }
 
@@ -156,6 +176,7 @@ impl TryFrom<&proto::HistoryEntry> for HistoryEntry {
             kind: parse_entry_kind("kind", entry.kind)?,
             height: parse_height("height", entry.height)?,
             timestamp_ms: require_field("timestamp_ms", entry.timestamp_ms)?,
+            booked_at_ms: require_field("booked_at_ms", entry.booked_at_ms)?,
             source: parse_chain("source", entry.source)?,
             destination: parse_chain("destination", entry.destination)?,
             exit: entry.position.map(parse_exit).transpose()?,
@@ -164,6 +185,7 @@ impl TryFrom<&proto::HistoryEntry> for HistoryEntry {
             token: parse_text("token", &entry.token)?,
             amount: parse_amount("amount", &entry.amount)?,
             transfer_id: parse_text("transfer_id", &entry.transfer_id)?,
+            reference: parse_reference("reference", &entry.reference)?,
         })
     }
 }
@@ -191,6 +213,7 @@ impl TryFrom<&proto::UnclaimedTransfer> for UnclaimedTransfer {
             wait: ClaimWait::parse(transfer.waiting_for.as_known(), source, payment.token)?,
             source_height: parse_height("source_height", transfer.source_height)?,
             timestamp_ms: require_field("timestamp_ms", transfer.timestamp_ms)?,
+            booked_at_ms: require_field("booked_at_ms", transfer.booked_at_ms)?,
         })
     }
 }

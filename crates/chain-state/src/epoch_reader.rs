@@ -1,5 +1,6 @@
 //! [`EpochReader`]: what an epoch in memory and one in the archive have in common.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use buttonwood_delivery::ExitLog;
@@ -24,21 +25,43 @@ pub fn report_read_failure(error: impl std::error::Error + 'static) -> ApiError 
     )
 }
 
+pub struct ItemCounts {
+    pub credit_count: u32,
+    pub operation_count: u32,
+    pub exit_count: u32,
+}
+
 /// An epoch's items, without proofs. Every index is in the epoch. Every error is retriable.
 pub trait ItemReader {
     fn get_timestamp_ms(&self) -> u64;
     fn get_first_position(&self) -> Position;
     /// `false` for an uncertified epoch.
     fn is_over_quota(&self) -> bool;
-    fn read_exit(&self, index: u32) -> Result<Exit, ApiError>;
-    fn read_credit(&self, index: u32) -> Result<Exit, ApiError>;
-    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError>;
+    /// The time of the checkpoint that certifies the epoch, or 0 for an uncertified one.
+    fn get_booking_time_ms(&self) -> u64;
+    fn count_items(&self) -> ItemCounts;
+    fn list_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError>;
+    fn list_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError>;
+    fn list_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError>;
+
+    fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
+        Ok(self.list_exits(index..index + 1)?.remove(0))
+    }
+
+    fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
+        Ok(self.list_credits(index..index + 1)?.remove(0))
+    }
+
+    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
+        Ok(self.list_operations(index..index + 1)?.remove(0))
+    }
 }
 
 pub struct EpochItems {
     pub timestamp_ms: u64,
     pub first_position: Position,
     pub is_over_quota: bool,
+    pub booked_at_ms: u64,
     pub exits: Vec<Exit>,
     pub credits: Vec<Exit>,
     pub operations: Vec<SignedOperation>,
@@ -57,16 +80,28 @@ impl ItemReader for EpochItems {
         self.is_over_quota
     }
 
-    fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
-        Ok(self.exits[index as usize])
+    fn get_booking_time_ms(&self) -> u64 {
+        self.booked_at_ms
     }
 
-    fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
-        Ok(self.credits[index as usize])
+    fn count_items(&self) -> ItemCounts {
+        ItemCounts {
+            credit_count: self.credits.len() as u32,
+            operation_count: self.operations.len() as u32,
+            exit_count: self.exits.len() as u32,
+        }
     }
 
-    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
-        Ok(self.operations[index as usize].clone())
+    fn list_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
+        Ok(self.exits[indexes.start as usize..indexes.end as usize].to_vec())
+    }
+
+    fn list_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
+        Ok(self.credits[indexes.start as usize..indexes.end as usize].to_vec())
+    }
+
+    fn list_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError> {
+        Ok(self.operations[indexes.start as usize..indexes.end as usize].to_vec())
     }
 }
 

@@ -235,7 +235,10 @@ impl EpochSource {
                 vec![EpochItems {
                     timestamp_ms: header.timestamp_ms,
                     first_position: header.first_position,
-                    is_over_quota: certificate.is_some_and(|it| it.inclusion.is_over_quota),
+                    is_over_quota: certificate
+                        .as_ref()
+                        .is_some_and(|it| it.inclusion.is_over_quota),
+                    booked_at_ms: certificate.map_or(0, |it| it.inclusion.get_checkpoint().time_ms),
                     exits,
                     credits,
                     operations,

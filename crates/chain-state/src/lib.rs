@@ -10,6 +10,7 @@ mod epoch;
 mod epoch_reader;
 mod epoch_source;
 mod history;
+mod history_entries;
 mod ledger;
 mod machine;
 pub mod operation_index;
@@ -31,9 +32,12 @@ pub use entry::{
     Command, EpochEntry, MAX_EPOCH_BYTES, MIN_EPOCH_BYTES, RunId, SealedEpoch, SequencerRun,
 };
 pub use epoch::Epoch;
-pub use epoch_reader::{EpochItems, EpochReader, ItemReader, ProvenKind, report_read_failure};
+pub use epoch_reader::{
+    EpochItems, EpochReader, ItemCounts, ItemReader, ProvenKind, report_read_failure,
+};
 pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
 pub use history::{MigrationStep, Recall};
+pub use history_entries::EntryReader;
 pub use ledger::{DraftLedger, LedgerWrites};
 pub use machine::{Abandonment, ChainMachine, Replay, Rewind, check_backup_holds_header};
 pub use prepared_epoch::{PreparedEpoch, PreparedEpochs};

@@ -49,6 +49,13 @@ impl EntryLocation {
         Self { height: Height(id >> HEIGHT_SHIFT), kind, index: (id >> 1 & INDEX_MASK) as u32 }
     }
 
+    /// Returns the first index at `height` with which an entry of `kind` has an id above `after`.
+    pub fn find_index_after(height: Height, kind: EntryKind, after: EntryId) -> u32 {
+        let first_id = Self { height, kind, index: 0 }.to_id();
+        let index = after.0.checked_sub(first_id.0).map_or(0, |offset| offset / 2 + 1);
+        u32::try_from(index).unwrap_or(u32::MAX)
+    }
+
     /// Returns a number above the id of every entry up to `height`, and not above any later one.
     pub fn compute_id_bound(height: Height) -> u64 {
         height.next().0 << HEIGHT_SHIFT

@@ -35,8 +35,8 @@ pub struct Chain {
     pub metrics: ChainMetrics,
 }
 
-/// Reads of the height at which the aggregator has the chain.
-pub struct HeightFetches(pub SharedFetch<Result<Height, ApiError>>);
+/// Reads of the height at which the aggregator has the chain, with its latest checkpoint's time.
+pub struct HeightFetches(pub SharedFetch<Result<(Height, u64), ApiError>>);
 
 impl Default for HeightFetches {
     fn default() -> Self {

@@ -88,6 +88,8 @@ pub enum Command {
     Query(crate::queries::QueryCommand),
     #[command(flatten)]
     Listing(crate::listings::ListingCommand),
+    /// Print a wallet's or a chain's balances and entries in a period, as CSV, JSON or camt.053
+    Statement(crate::statement::StatementArguments),
     /// Print which chains are behind, over quota, paused or refused, and why
     Status(crate::status::StatusArguments),
     /// Follow a chain's certified exits or credits

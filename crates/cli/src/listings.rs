@@ -5,7 +5,7 @@ use buttonwood_client::listings::{
     UnclaimedQuery, UnclaimedTransfer, WalletRole,
 };
 use buttonwood_client::{ApiError, Client, ErrorCode, RetryPolicy, TransferQuery};
-use buttonwood_protocol::{Address, ChainId, Registry, TransferId};
+use buttonwood_protocol::{Address, ChainId, Reference, Registry, TransferId};
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use futures::StreamExt;
 use serde_json::{Value, json};
@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
-use crate::output::print_notice;
-use crate::views::{add_amount, describe_transfer};
+use crate::output::{format_precise_time, print_notice};
+use crate::views::{add_amount, describe_transfer, get_kind_name};
 
 /// A report is built in memory.
 const MAX_LIMIT: i64 = 100_000;
@@ -227,12 +227,8 @@ fn finish_report<T>(
 
 fn describe_entry(entry: &HistoryEntry, registry: &Registry) -> Value {
     let view = json!({
-        "kind": match entry.kind {
-            EntryKind::Sent => "sent",
-            EntryKind::Received => "received",
-            EntryKind::Local => "local",
-            EntryKind::Mint => "mint",
-        },
+        "booked_at": format_precise_time(entry.booked_at_ms),
+        "kind": get_kind_name(entry.kind),
         "height": entry.height.0,
         "timestamp_ms": entry.timestamp_ms,
         "source": entry.source.0,
@@ -241,6 +237,8 @@ fn describe_entry(entry: &HistoryEntry, registry: &Registry) -> Value {
         "sender": entry.sender.to_string(),
         "recipient": entry.recipient.to_string(),
         "transfer_id": entry.transfer_id.to_string(),
+        "reference": entry.reference.as_ref().map(Reference::as_str),
+        "is_self_transfer": entry.is_self_transfer(),
         "page_token": PageRequest::after_entry(entry).token,
     });
     add_amount(view, entry.token, entry.amount, registry)
@@ -253,10 +251,12 @@ fn describe_unclaimed(transfer: &UnclaimedTransfer, registry: &Registry) -> Valu
         "position": transfer.position.to_string(),
         "destination": transfer.destination.0,
         "source_height": transfer.source_height.0,
+        "booked_at": format_precise_time(transfer.booked_at_ms),
         "timestamp_ms": transfer.timestamp_ms,
         "sender": payment.sender.to_string(),
         "recipient": payment.recipient.to_string(),
         "transfer_id": payment.transfer_id.to_string(),
+        "reference": payment.reference.as_ref().map(Reference::as_str),
         "waiting_for": transfer.wait.to_string(),
     });
     add_amount(view, payment.token, payment.amount, registry)

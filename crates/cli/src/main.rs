@@ -30,6 +30,7 @@ mod policy;
 mod queries;
 mod signals;
 mod signer;
+mod statement;
 mod status;
 mod stream;
 mod supervisor_lock;
@@ -95,6 +96,9 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::TlsCertificates => {
             return run_async(tls_certificates::print_certificates(options, printer));
         }
+        Command::Statement(arguments) => {
+            return run_parallel(statement::run_command(arguments, options, printer));
+        }
         Command::Status(arguments) => {
             return run_async(status::run_command(arguments, options, printer));
         }
@@ -124,7 +128,7 @@ fn run_async<T>(future: impl Future<Output = Result<T, Failure>>) -> Result<T, F
     runtime.with_action("build the async runtime")?.block_on(future)
 }
 
-/// For a command that connects to every node: the handshakes run on a few worker threads.
+/// For a command whose handshakes with every node, or downloads, run on a few worker threads.
 fn run_parallel<T>(future: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     const MAX_WORKER_THREADS: usize = 8;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);

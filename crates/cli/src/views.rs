@@ -1,11 +1,28 @@
 //! The JSON form of protocol values. Amounts and positions are strings, since they may pass 2^53.
 
+use buttonwood_client::listings::EntryKind;
 use buttonwood_client::{OutputStatus, TransferQuery, TransferStatus};
 use buttonwood_input::format_decimal;
 use buttonwood_protocol::{
     Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId, TokenListing,
 };
 use serde_json::{Value, json};
+
+use crate::output::format_precise_time;
+
+pub fn get_kind_name(kind: EntryKind) -> &'static str {
+    match kind {
+        EntryKind::Sent => "sent",
+        EntryKind::Received => "received",
+        EntryKind::Local => "local",
+        EntryKind::Mint => "mint",
+    }
+}
+
+/// Returns when the epoch of `certificate` was booked.
+pub fn format_booking_time(certificate: &Certificate) -> String {
+    format_precise_time(certificate.inclusion.get_checkpoint().time_ms)
+}
 
 /// Adds `token` and its symbol to the object `view`.
 pub fn add_token(mut view: Value, token: TokenId, registry: &Registry) -> Value {
@@ -55,12 +72,17 @@ fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> V
         }
         OutputStatus::Settled(receipt) => (Some(receipt.certificate.header.height), None),
     };
+    let settled_at = match status {
+        OutputStatus::Settled(receipt) => Some(format_booking_time(&receipt.certificate)),
+        _ => None,
+    };
     let view = json!({
         "position": exit.position.to_string(),
         "destination": exit.destination.0,
         "recipient": exit.payment.recipient.to_string(),
         "stage": status.get_stage().get_name(),
         "destination_height": height.map(|height| height.0),
+        "settled_at": settled_at,
         "waiting_for": waiting_for,
     });
     add_amount(view, exit.payment.token, exit.payment.amount, registry)
@@ -85,7 +107,11 @@ pub fn describe_transfer(
         }
         TransferStatus::Certified { receipt, outputs } => {
             report["height"] = json!(receipt.certificate.header.height.0);
-            if !outputs.is_empty() {
+            let certified_at = format_booking_time(&receipt.certificate);
+            if outputs.is_empty() {
+                report["settled_at"] = json!(certified_at);
+            } else {
+                report["exit_certified_at"] = json!(certified_at);
                 let outputs = receipt.get_exits().iter().zip(outputs);
                 report["outputs"] =
                     outputs.map(|(exit, status)| describe_output(exit, status, registry)).collect();

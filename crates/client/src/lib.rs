@@ -47,6 +47,7 @@ mod server;
 mod settlement;
 mod shared_certificate;
 mod silence_detector;
+pub mod statement;
 mod submit_stream;
 mod submitter;
 mod transfer_stream;

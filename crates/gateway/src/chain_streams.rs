@@ -106,6 +106,7 @@ impl Lane {
             SubmitPacked(_) | SubmitClaim(_) => Some(Self::Writes),
             WaitForCredits(_) => Some(Self::Waits),
             ReadEpochs(_) | ReadTransfers(_) | ContinueTransfers(_) | GetGenesisChunk(_) => None,
+            GetStatement(_) | ListStatementEntries(_) => None,
             GetReplicaStatus(_) | SetClaimPolicy(_) => None,
             _ => Some(Self::Reads),
         }

@@ -38,6 +38,7 @@ mod server;
 mod service;
 mod settings;
 mod settlement;
+mod statements;
 mod status;
 mod submission;
 mod submitters;

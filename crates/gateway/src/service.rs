@@ -158,6 +158,9 @@ impl proto::Buttonwood for ApiService {
         read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;
         get_chain_genesis(GetChainGenesisRequest) -> GetChainGenesisResponse = get_chain_genesis;
         list_history(ListHistoryRequest) -> ListHistoryResponse = list_history;
+        get_statement(GetStatementRequest) -> GetStatementResponse = get_statement;
+        list_statement_entries(ListStatementEntriesRequest) -> ListStatementEntriesResponse
+            = list_statement_entries;
         list_unclaimed_transfers(ListUnclaimedTransfersRequest) -> ListUnclaimedTransfersResponse
             = list_unclaimed_transfers;
         find_transfers(FindTransfersRequest) -> FindTransfersResponse = find_transfers;

@@ -52,6 +52,7 @@ fn build_response(
         waiting_for: wait.get_waiting_for().into(),
         source_height: Some(certified.height.0),
         timestamp_ms: Some(certified.timestamp_ms),
+        booked_at_ms: Some(certified.booked_at_ms),
     });
     let transfers = transfers.collect();
     proto::ListUnclaimedTransfersResponse { transfers, next_page_token, unanswered_chains }

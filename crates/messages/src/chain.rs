@@ -22,14 +22,15 @@ use crate::call_batch::{BatchedReply, CallBatch, MAX_BATCH_CALLS};
 use crate::credit_waits::{MAX_WAITED_EXITS, WaitForCredits, WaitOutcome};
 use crate::health::{DeliveryReport, FindGapStart, GetDeliveryReport};
 use crate::listing::{
-    BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EpochSummary, ExitDestinations,
-    FilterUnclaimed, GetAction, GetBalanceTree, GetPolicyHolds, HistoryPage, ListBalances,
-    ListCertificates, ListExitDestinations, ListExitPositions, ListHistory, ListSenders,
-    MAX_PAGE_ITEMS, ReadExits, SearchExitDestinations,
+    BalancePage, BalanceTreePage, CertifiedExit, CursorPage, EntryId, EpochSummary,
+    ExitDestinations, FilterUnclaimed, GetAction, GetBalanceTree, GetPolicyHolds, HistoryEntry,
+    HistoryPage, ListBalances, ListCertificates, ListExitDestinations, ListExitPositions,
+    ListHistory, ListSenders, MAX_PAGE_ITEMS, ReadExits, SearchExitDestinations,
 };
 use crate::packed::{PackedResults, SubmitPacked};
 use crate::recovery::GetStartVersion;
 use crate::reply_limits::read_list;
+use crate::statement::{GetStatement, ListStatementEntries, StatementProgress};
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitPacked`]. A chain executes them in order, in batches.
@@ -111,6 +112,8 @@ define_calls! {
         Vec<BatchedReply>,
     SubmitPacked -> #[borsh(deserialize_with = "read_list::<MAX_CALL_OPERATIONS, _, _>")]
         Vec<PackedResults>,
+    GetStatement -> StatementProgress,
+    ListStatementEntries -> CursorPage<HistoryEntry, EntryId>,
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The

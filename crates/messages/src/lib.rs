@@ -17,6 +17,7 @@ mod reply_limits;
 #[cfg(feature = "transport")]
 mod services;
 mod shared_certificates;
+pub mod statement;
 
 pub use call::Call;
 pub use error::{ApiError, ErrorCode, check_length};

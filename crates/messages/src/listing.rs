@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, Certificate, ChainId, ClaimMode, Exit, Hash, Height, Position, TokenId,
-    TokenSupply, TransferId,
+    Address, Amount, Certificate, ChainId, ClaimMode, Exit, Hash, Height, Position, Reference,
+    TokenId, TokenSupply, TransferId,
 };
 
 /// The most items in one page.
@@ -54,7 +54,10 @@ pub struct HistoryEntry {
     pub id: EntryId,
     pub kind: EntryKind,
     pub height: Height,
+    /// The header's, which lags by seconds and differs between chains.
     pub timestamp_ms: u64,
+    /// The time of the checkpoint that certifies the epoch.
+    pub booked_at_ms: u64,
     /// The two chains are the same for a local operation.
     pub source: ChainId,
     pub destination: ChainId,
@@ -65,6 +68,14 @@ pub struct HistoryEntry {
     pub token: TokenId,
     pub amount: Amount,
     pub transfer_id: TransferId,
+    pub reference: Option<Reference>,
+}
+
+impl HistoryEntry {
+    /// Such an entry changes no balance. Payouts of protocol version 1 use them as markers.
+    pub fn is_self_transfer(&self) -> bool {
+        self.kind == EntryKind::Local && self.sender == self.recipient
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -112,6 +123,7 @@ pub struct CertifiedExit {
     pub exit: Exit,
     pub height: Height,
     pub timestamp_ms: u64,
+    pub booked_at_ms: u64,
     pub is_over_quota: bool,
 }
 

@@ -16,6 +16,8 @@ const MAX_TEXT_BYTES: usize = 2 << 10;
 pub(crate) const MAX_CERTIFICATE_BYTES: usize = 5 << 10;
 /// An exit and a path of 18 hashes.
 const MAX_PROVEN_EXIT_BYTES: usize = 768;
+/// A history entry.
+const MAX_ENTRY_BYTES: usize = 256;
 /// Every reply may have this much more, for an error or its fixed fields.
 const BASE_REPLY_BYTES: usize = 64 << 10;
 /// A page of a listing, a policy, a claim bundle or the receipt of one operation.
@@ -54,6 +56,7 @@ impl ChainRequest {
             Self::GetBalances(call) if call.token.is_some() => 32 * call.wallets.len(),
             Self::GetBalances(_) => 32 * MAX_REPLY_BALANCES,
             Self::ListCertificates(call) => call.max_count as usize * MAX_CERTIFICATE_BYTES,
+            Self::ListStatementEntries(call) => call.max_count as usize * MAX_ENTRY_BYTES,
             Self::GetDeliveryReport(_) => 48 * MAX_CHAINS,
             Self::ReadEpochs(_)
             | Self::ReadTransfers(_)

@@ -21,6 +21,7 @@ import {
   throwAsRetriable,
 } from "./error.js";
 import * as listings from "./listings.js";
+import { fetchStatement, type Statement, type StatementQuery } from "./statement.js";
 import { WaitingFor } from "./proto.js";
 import {
   type ClaimReceipt,
@@ -457,6 +458,11 @@ export class Client {
   ): AsyncGenerator<listings.HistoryEntry, void> {
     const fetchPage = listings.createHistoryFetcher(query);
     return listings.iteratePages(this.#caller, fetchPage, query.pageToken, options);
+  }
+
+  /** Returns the balances of a wallet or a chain in a period, once that is complete. No proof covers it. */
+  getStatement(query: StatementQuery, options?: CallOptions): Promise<Statement> {
+    return fetchStatement(this.#caller, query, options);
   }
 
   /** Yields the unclaimed exits that a wallet has sent or is owed. No proof covers them. */

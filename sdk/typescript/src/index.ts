@@ -44,6 +44,7 @@ export type {
   TokenListing,
 } from "./protocol/schema.js";
 export { type ClaimMode, normalizeAddress } from "./protocol/values.js";
+export type { Statement, StatementBalance, StatementLine, StatementQuery } from "./statement.js";
 export type { OutputStatus, TransferQuery, TransferStatus } from "./status.js";
 export type { Deposit, EpochDeposits, SubscribeOptions } from "./streams.js";
 export {

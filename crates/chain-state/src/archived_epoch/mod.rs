@@ -30,7 +30,7 @@ use self::record_items::RecordItems;
 use self::record_reader::RecordReader;
 use self::row_items::RowItems;
 use super::tables::{EpochLocation, decode_value};
-use super::{ArchivedSource, EpochReader, ItemReader, ProvenKind, report_read_failure};
+use super::{ArchivedSource, EpochReader, ItemCounts, ItemReader, ProvenKind, report_read_failure};
 
 /// Returns the indexes of the group that holds `index`, in a log of `size` leaves.
 fn find_group(index: u32, size: u32) -> Range<u32> {
@@ -72,6 +72,7 @@ pub struct ArchivedEpoch {
     location: EpochLocation,
     layout: EpochLayout,
     is_over_quota: bool,
+    booked_at_ms: u64,
 }
 
 impl ItemReader for ArchivedEpoch {
@@ -87,16 +88,32 @@ impl ItemReader for ArchivedEpoch {
         self.is_over_quota
     }
 
-    fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
-        Ok(self.read_exits(index..index + 1)?[0])
+    fn get_booking_time_ms(&self) -> u64 {
+        self.booked_at_ms
     }
 
-    fn read_credit(&self, index: u32) -> Result<Exit, ApiError> {
-        Ok(self.read_credits(index..index + 1)?[0])
+    fn count_items(&self) -> ItemCounts {
+        let EpochLocation { operation_count, exit_count, .. } = self.location;
+        ItemCounts { credit_count: self.layout.credit_count, operation_count, exit_count }
     }
 
-    fn read_operation(&self, index: u32) -> Result<SignedOperation, ApiError> {
-        Ok(self.read_operations(index..index + 1)?.remove(0))
+    fn list_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
+        self.read_exits(indexes)
+    }
+
+    fn list_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
+        self.read_credits(indexes)
+    }
+
+    /// Tries every group even after a failure, so that one download from the object store serves all.
+    fn list_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError> {
+        let (mut reads, mut start) = (Vec::new(), indexes.start);
+        while start < indexes.end {
+            let end = find_group(start, indexes.end).end;
+            reads.push(self.read_operations(start..end));
+            start = end;
+        }
+        Ok(reads.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
     }
 }
 
@@ -115,9 +132,10 @@ impl ArchivedEpoch {
             let record = RecordReader::new(archive, location.record, page_offsets);
             Box::new(RecordItems::new(record, chain, location.operation_count, &mut layout))
         };
-        let is_over_quota =
-            certificate.map_err(report_read_failure)?.is_some_and(|it| it.inclusion.is_over_quota);
-        Ok(Self { items, chain, location, layout, is_over_quota })
+        let certificate = certificate.map_err(report_read_failure)?;
+        let is_over_quota = certificate.as_ref().is_some_and(|it| it.inclusion.is_over_quota);
+        let booked_at_ms = certificate.map_or(0, |it| it.inclusion.get_checkpoint().time_ms);
+        Ok(Self { items, chain, location, layout, is_over_quota, booked_at_ms })
     }
 
     fn read_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {

@@ -282,6 +282,9 @@ impl EpochBlock {
                 timestamp_ms: epoch.timestamp_ms,
                 first_position,
                 is_over_quota: epoch.inclusion.is_over_quota,
+                booked_at_ms: self.checkpoints[epoch.inclusion.checkpoint_index as usize]
+                    .checkpoint
+                    .time_ms,
                 exits: exits.expect(IS_VERIFIED),
                 credits: credits.collect(),
                 operations: epoch.operations,

@@ -25,6 +25,8 @@ pub(super) struct ColdReadLimits {
     fetches: FairSemaphore,
     /// As `bulk_reads`, for the pages of epochs that start in the object store.
     pub pages: FairSemaphore,
+    /// Likewise, for the calls of statements.
+    pub statements: FairSemaphore,
 }
 
 impl Default for ColdReadLimits {
@@ -32,6 +34,7 @@ impl Default for ColdReadLimits {
         Self {
             fetches: FairSemaphore::new(FETCH_LIMITS),
             pages: FairSemaphore::new(BULK_READ_LIMITS),
+            statements: FairSemaphore::new(BULK_READ_LIMITS),
         }
     }
 }

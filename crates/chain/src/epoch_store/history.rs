@@ -12,6 +12,7 @@ use buttonwood_protocol::{
 use buttonwood_runtime::FairLockGuard;
 use buttonwood_storage::StorageError;
 use futures::future::try_join_all;
+use tokio::time::Instant;
 
 use super::caches::find_epoch;
 use super::{EpochStore, LOOKUP_COST, MAX_READ_LOOKUPS, acquire_permit};
@@ -132,6 +133,18 @@ impl EpochStore {
         Ok(self.load_summary(client, height).await?.certificate)
     }
 
+    /// [`Self::load_certificate`] without a retirement proof. Returns `None` for height 0.
+    pub async fn load_stored_certificate(
+        &self,
+        client: ClientId,
+        height: Height,
+    ) -> Result<Option<Arc<Certificate>>, ApiError> {
+        if height == Height(0) {
+            return Ok(None);
+        }
+        Ok(Some(self.open_epoch(client, height, EpochAccess::Items).await?.1))
+    }
+
     pub async fn load_summary(
         &self,
         client: ClientId,
@@ -213,6 +226,17 @@ impl EpochStore {
         items: &[(Height, I)],
         read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError> + Copy + Send + 'static,
     ) -> Result<Vec<T>, ApiError> {
+        self.read_items_until(client, items, None, read).await
+    }
+
+    /// [`Self::read_items`], which after `deadline` returns only the first outputs, but at least one.
+    pub(super) async fn read_items_until<I: Copy + Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        client: ClientId,
+        items: &[(Height, I)],
+        deadline: Option<Instant>,
+        read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError> + Copy + Send + 'static,
+    ) -> Result<Vec<T>, ApiError> {
         let mut outputs = Vec::with_capacity(items.len());
         while outputs.len() < items.len() {
             let items = items[outputs.len()..].to_vec();
@@ -221,6 +245,9 @@ impl EpochStore {
             });
             let reads = self.read_groups(client, groups.await?, read);
             outputs.extend(try_join_all(reads).await?.into_iter().flatten());
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                break;
+            }
         }
         Ok(outputs)
     }

@@ -5,6 +5,7 @@
 mod caches;
 mod cold_reads;
 mod credit_waits;
+mod entries;
 mod exit_history;
 mod history;
 mod migration;

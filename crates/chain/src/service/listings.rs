@@ -13,7 +13,7 @@ use super::exports::MAX_PAGE_RETIREMENT_PROOFS;
 use crate::state::tables::ViewedNodes;
 use crate::state::{ChainMachine, report_read_failure};
 
-fn list_holdings(
+pub(super) fn list_holdings(
     tree: &mut BalanceTree,
     nodes: &ViewedNodes,
     from_token: TokenId,

@@ -83,16 +83,22 @@ impl Call<'_> {
 
     async fn catch_up_with_aggregator(&self, max_height: Height) -> Result<(), ApiError> {
         tokio::time::sleep(HEIGHT_FETCH_DELAY).await;
+        let (height, _) = self.fetch_certified_height().await?;
+        self.epochs.wait_until_readable(height.min(max_height)).await
+    }
+
+    /// Returns the chain's height in the aggregator's latest checkpoint, and that checkpoint's time.
+    pub(super) async fn fetch_certified_height(&self) -> Result<(Height, u64), ApiError> {
         let chain = &self.sequencer.chain;
-        let height = chain.height_fetches.0.run_fetch(async {
+        let fetch = chain.height_fetches.0.run_fetch(async {
             let view = chain.context.aggregator.call(GetChain { chain: chain.id }).await;
-            view.map(|view| view.header.height).map_err(|error| {
+            view.map(|view| (view.header.height, view.quota.time_ms)).map_err(|error| {
                 let message =
                     format!("chain {} cannot learn which epochs are certified: {error}", chain.id);
                 ApiError::new(ErrorCode::ChainStopped, message)
             })
         });
-        self.epochs.wait_until_readable(height.await?.min(max_height)).await
+        fetch.await
     }
 
     /// Fetches the latest registry if the policy would refuse one of `exits` for an unlisted token.

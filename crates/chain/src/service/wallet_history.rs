@@ -6,12 +6,11 @@ use std::sync::Arc;
 use buttonwood_merkle::map::MapError;
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::listing::{
-    CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds, HistoryEntry,
-    HistoryPage, ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order,
-    ReadExits,
+    CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds, HistoryPage,
+    ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order, ReadExits,
 };
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
-use buttonwood_protocol::{Action, ChainId, Exit, Gap, NullifierSet, Position, TokenId};
+use buttonwood_protocol::{ChainId, Exit, Gap, NullifierSet, Position};
 use buttonwood_storage::{Direction, PostingMatches, StorageError};
 
 use super::Call;
@@ -24,63 +23,6 @@ use crate::state::{ChainMachine, ChainSnapshot, EntryLocation, ItemReader, repor
 const MAX_CALL_SEARCHES: usize = 64;
 /// One call looks up at most this many gaps. It thus examines every position of a full page.
 const MAX_CALL_GAP_LOOKUPS: usize = 2 * MAX_PAGE_ITEMS;
-
-fn read_entry(
-    epoch: &dyn ItemReader,
-    chain: ChainId,
-    id: EntryId,
-) -> Result<HistoryEntry, ApiError> {
-    let EntryLocation { height, kind, index } = EntryLocation::from_id(id);
-    let timestamp_ms = epoch.get_timestamp_ms();
-    let Exit { source, destination, position, payment, .. } = match kind {
-        EntryKind::Received => epoch.read_credit(index)?,
-        EntryKind::Sent => epoch.read_exit(index)?,
-        EntryKind::Local | EntryKind::Mint => {
-            let signed = epoch.read_operation(index)?;
-            let (recipient, token, amount) = match signed.operation.action {
-                Action::Transfer { recipient, token, amount }
-                | Action::TransferWithReference { recipient, token, amount, .. } => {
-                    (recipient, token, amount)
-                }
-                Action::Issue { recipient, operation } => {
-                    let (index, amount) = operation.get_issuance();
-                    (recipient, TokenId { issuer: chain, index }, amount)
-                }
-                Action::Withdraw { .. } | Action::SetRecords { .. } => {
-                    unreachable!("only a local payment is indexed by its operation")
-                }
-            };
-            return Ok(HistoryEntry {
-                id,
-                kind,
-                height,
-                timestamp_ms,
-                source: chain,
-                destination: chain,
-                exit: None,
-                sender: signed.compute_sender(),
-                recipient,
-                token,
-                amount,
-                transfer_id: signed.operation.transfer_id,
-            });
-        }
-    };
-    Ok(HistoryEntry {
-        id,
-        kind,
-        height,
-        timestamp_ms,
-        source,
-        destination,
-        exit: Some((position, payment.claim_mode)),
-        sender: payment.sender,
-        recipient: payment.recipient,
-        token: payment.token,
-        amount: payment.amount,
-        transfer_id: payment.transfer_id,
-    })
-}
 
 fn report_unknown_position() -> ApiError {
     ApiError::new(ErrorCode::NotFound, "the chain has no exit at one of the positions")
@@ -136,11 +78,8 @@ impl Call<'_> {
         let matches =
             self.search_index(range, after.map(|id| id.0), max_count as usize, search).await?;
 
-        let ids = matches.items.into_iter().map(EntryId);
-        let items = Vec::from_iter(ids.map(|id| (EntryLocation::from_id(id).height, id)));
-        let chain = self.sequencer.chain.id;
-        let read = move |epoch: &dyn ItemReader, id| read_entry(epoch, chain, id);
-        let mut items = self.epochs.read_items(self.client, &items, read).await?;
+        let ids = Vec::from_iter(matches.items.into_iter().map(EntryId));
+        let mut items = self.epochs.read_entries(self.client, &ids, None).await?;
         items.retain(|entry| {
             entry.kind != EntryKind::Received && entry.sender == wallet
                 || entry.kind != EntryKind::Sent && entry.recipient == wallet
@@ -166,7 +105,7 @@ impl Call<'_> {
     }
 
     /// Repeats `search` until it has `max_count` items, or the range or the call's work is used up.
-    async fn search_index(
+    pub(super) async fn search_index(
         &self,
         (mut range, direction): (Range<u64>, Direction),
         after: Option<u64>,
@@ -280,7 +219,8 @@ impl Call<'_> {
             let index = position.0.checked_sub(epoch.get_first_position().0);
             let exit = epoch.read_exit(index.ok_or_else(report_unknown_position)? as u32)?;
             let (timestamp_ms, is_over_quota) = (epoch.get_timestamp_ms(), epoch.is_over_quota());
-            Ok(CertifiedExit { exit, height, timestamp_ms, is_over_quota })
+            let booked_at_ms = epoch.get_booking_time_ms();
+            Ok(CertifiedExit { exit, height, timestamp_ms, booked_at_ms, is_over_quota })
         };
         self.epochs.read_items(self.client, &items, read_exit).await
     }

@@ -32,6 +32,11 @@ impl Printer {
         let mut output = io::stdout().lock();
         let result =
             if self.is_json { writeln!(output, "{json}") } else { writeln!(output, "{text}") };
+        Self::check_write(result)
+    }
+
+    /// Converts the `result` of a write to standard output.
+    pub fn check_write(result: io::Result<()>) -> Result<(), Failure> {
         match result {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(Failure::new(
                 FailureClass::Interrupted,
@@ -78,4 +83,11 @@ pub async fn show_progress<T>(describe: impl Fn() -> String, work: impl Future<O
 /// Returns UTC, rounded down to a second.
 pub fn format_time(time_ms: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
+}
+
+/// Returns UTC with milliseconds. A time after the year 9999 is that year's last.
+pub fn format_precise_time(time_ms: u64) -> String {
+    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+    let time = UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS));
+    humantime::format_rfc3339_millis(time).to_string()
 }

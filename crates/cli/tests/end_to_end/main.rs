@@ -40,6 +40,7 @@ mod replaced_hosts;
 mod self_signed_tls;
 #[cfg(target_os = "linux")]
 mod shared_resources;
+mod statements;
 mod stopped_chains;
 mod three_chains;
 mod wallet_errors;

@@ -60,6 +60,8 @@ async fn listing_names_the_chain_that_gives_invalid_positions() {
         kind: EntryKind::Sent,
         height: Height(1),
         timestamp_ms: 0,
+        booked_at_ms: 0,
+        reference: None,
         source: HONEST_CHAIN,
         destination: LYING_CHAIN,
         exit: Some((Position(1), ClaimMode::Manual)),

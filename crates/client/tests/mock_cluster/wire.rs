@@ -446,6 +446,8 @@ async fn a_senders_listing_asks_a_destination_that_only_a_stale_registry_calls_c
             kind: EntryKind::Sent,
             height: page.height,
             timestamp_ms: 0,
+            booked_at_ms: 0,
+            reference: None,
             source: ChainId(0),
             destination: ChainId(1),
             exit: Some((exit.position, payment.claim_mode)),

@@ -15,6 +15,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatDuration, formatRate, formatTime } from "./format.js";
 import { createLoadedView, createPagedView } from "./loading.js";
+import { createStatementForm } from "./statement.js";
 import { createStateBadge, createSummaryView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
 import { createValidatedView } from "./validation.js";
@@ -94,7 +95,7 @@ async function loadEpochs(chain, fromHeight, signal) {
   const { epochs, nextHeight } = await callApi("ListCertificates", request, signal);
   const rows = epochs.map(({ certificate, operationCount, witnessBytes }) => [
     formatCount(BigInt(certificate.header.height)),
-    formatTime(certificate.header.timestampMs),
+    formatTime(certificate.checkpoint.timeMs),
     createShortCode(certificate.header.hash),
     formatCount(operationCount),
     createElement(
@@ -110,7 +111,7 @@ async function loadEpochs(chain, fromHeight, signal) {
   const table = createTable(
     {
       Height: "text",
-      Time: "text",
+      Booked: "text",
       Hash: "text",
       Operations: "number",
       Exits: "number",
@@ -152,6 +153,7 @@ function createChainSections(chain, fromHeight, signal) {
       createLoadedView(signal, () => loadEpochs(chain, fromHeight, signal)),
     ),
     createSection("Balance tree", createBalanceTree(chain, signal)),
+    createSection("Statement", createStatementForm({ chain })),
   ];
 }
 

@@ -138,6 +138,14 @@ export function createShortCode(identifier) {
   return createElement("code", { title: identifier }, text);
 }
 
+/**
+ * Shows a sender's text as it is, and keeps its direction from reordering the text around it.
+ * @param {{ reference?: string }} payment
+ */
+export function createReference({ reference = "" }) {
+  return createElement("bdi", { class: "reference" }, reference);
+}
+
 /** @param {number} chain */
 export function createChainLink(chain) {
   return createElement("a", { href: buildRoute(["chain", chain]) }, `Chain ${chain}`);

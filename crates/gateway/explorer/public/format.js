@@ -37,13 +37,15 @@ export function formatDuration(durationMs) {
 }
 
 /** @param {string | number} timeMs */
-export function formatTime(timeMs) {
+export function formatPreciseTime(timeMs) {
   const date = new Date(Number(timeMs));
   if (Number.isNaN(date.getTime())) return `${timeMs} ms`;
-  return date
-    .toISOString()
-    .replace("T", " ")
-    .replace(/\.\d+Z$/, " UTC");
+  return date.toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
+/** Rounds down to a second. @param {string | number} timeMs */
+export function formatTime(timeMs) {
+  return formatPreciseTime(timeMs).replace(/\.\d+ UTC$/, " UTC");
 }
 
 /** @param {unknown} error */

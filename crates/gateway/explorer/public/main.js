@@ -3,6 +3,7 @@
 import { createChainPage } from "./chain.js";
 import { buildRoute, createAlert, createElement } from "./dom.js";
 import { createOverviewPage } from "./overview.js";
+import { createStatementPage } from "./statement.js";
 import { createTransferPage, createTransferSearchPage } from "./transfer.js";
 import { createWalletPage } from "./wallet.js";
 
@@ -65,6 +66,9 @@ function createPage(fragment, signal) {
   if (kind === "") return createOverviewPage(signal);
   if (kind === "chain" && chain !== undefined) {
     return createChainPage(chain, parameters.get("height") ?? undefined, signal);
+  }
+  if (kind === "statement" && chain !== undefined) {
+    return createStatementPage(chain, parameters, signal);
   }
   if (kind === "wallet") {
     return createWalletPage(identifier, parseChain(parameters.get("chain")), signal);

@@ -7,13 +7,14 @@ import {
   createElement,
   createEpochLink,
   createNote,
+  createReference,
   createSection,
   createTable,
   createTransferLink,
   createWalletLink,
   patchChildren,
 } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatPreciseTime } from "./format.js";
 import { createLiveView, createPagedView } from "./loading.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, loadListings } from "./tokens.js";
@@ -31,6 +32,9 @@ const NOT_FOUND_ADVICE =
 
 export const SELF_TRANSFER_NOTE =
   "A transfer from a wallet to itself on one chain changes no balance. A payout starts with a few of them, as markers that prevent paying it twice.";
+
+const RECORDS_NOTE =
+  "This operation pays nobody. It sets records of the wallet, with which a payout prevents paying twice.";
 
 /** With these, the destination may have credited the transfer although its stage does not say so. */
 const UNKNOWN_STAGE_WAITS = [
@@ -86,7 +90,7 @@ function describeOutput({ source, destination, position }, output) {
     stage === "STAGE_SETTLED" ? createBadge("good", "Settled") : `${describeWait(waitingFor)}.`,
   );
   if (destinationHeight) cell.append(" ", createEpochLink(destination, destinationHeight));
-  if (receipt) cell.append(`, ${formatTime(receipt.certificate.checkpoint.timeMs)}`);
+  if (receipt) cell.append(`, ${formatPreciseTime(receipt.certificate.checkpoint.timeMs)}`);
   if (/MANUAL_CLAIM|BELOW_MINIMUM/.test(waitingFor)) {
     const command = `buttonwood claim --source ${source} --position ${position}`;
     cell.append(" Anyone can run ", createElement("code", {}, command));
@@ -95,11 +99,25 @@ function describeOutput({ source, destination, position }, output) {
 }
 
 /**
+ * Returns when the last output reached `stage`. Only a certificate has a time, and a commit has none.
+ * @param {TransferStatus} status
+ * @param {string} stage
+ */
+function createStageTime({ receipt, outputs = [] }, stage) {
+  const credits = stage === "STAGE_SETTLED" ? outputs.map((output) => output.receipt) : [];
+  const receipts = stage === "STAGE_EXIT_CERTIFIED" ? [receipt] : credits;
+  const timesMs = receipts.flatMap((it) => (it ? [Number(it.certificate.checkpoint.timeMs)] : []));
+  if (timesMs.length === 0) return [];
+  return [createElement("time", { class: "muted" }, formatPreciseTime(Math.max(...timesMs)))];
+}
+
+/**
  * @param {TransferStatus} status
  * @param {number} source
  * @param {boolean} isLocal
  */
-function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source, isLocal) {
+function renderStatus(status, source, isLocal) {
+  const { stage, waitingFor = "", sourceHeight } = status;
   if (sourceHeight === undefined) {
     return [
       createSection(
@@ -114,7 +132,7 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source,
   }
   const reachedIndex = [...STAGES.keys()].indexOf(stage);
   const isUnknown = UNKNOWN_STAGE_WAITS.includes(waitingFor);
-  const steps = [...STAGES.values()].slice(0, isLocal ? 2 : undefined).map((name, index) => {
+  const steps = [...STAGES].slice(0, isLocal ? 2 : undefined).map(([step, name], index) => {
     const [severity, state] =
       index <= reachedIndex
         ? ["good", "Done"]
@@ -123,15 +141,16 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source,
           : index === reachedIndex + 1
             ? ["warning", "Next"]
             : ["", "Later"];
-    return createElement("li", { class: severity }, createElement("small", {}, state), name);
+    const time = index <= reachedIndex ? createStageTime(status, step) : [];
+    const label = createElement("small", {}, state);
+    return createElement("li", { class: severity }, label, name, ...time);
   });
   const verdict = stage === "STAGE_SETTLED" ? "Settled" : describeWait(waitingFor);
-  const time = receipt ? `, certified ${formatTime(receipt.certificate.checkpoint.timeMs)}` : "";
   const summary = createSection(
     "Status",
     createElement("p", { role: "status" }, createElement("strong", {}, verdict)),
     createElement("ol", { class: "steps" }, ...steps),
-    createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight), time),
+    createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight)),
   );
   if (isUnknown) summary.append(createNote(`It may have settled. ${UNKNOWN_OUTCOME_ADVICE}`));
   if (isLocal) summary.append(createNote("This operation stays on its chain."));
@@ -144,7 +163,8 @@ function renderStatus({ stage, waitingFor = "", sourceHeight, receipt }, source,
  * @param {boolean} isLocal
  * @param {string} sender
  */
-function renderPayments({ payments = [], mint }, status, isLocal, sender) {
+function renderPayments({ payments = [], mint, setsRecords }, status, isLocal, sender) {
+  if (setsRecords) return [createSection("Payment", createNote(RECORDS_NOTE))];
   if (payments.length === 0) return [];
   const rows = payments.map((payment, index) => {
     const cells = [createAmount(payment), createWalletLink(payment.recipient, payment.destination)];
@@ -157,17 +177,18 @@ function renderPayments({ payments = [], mint }, status, isLocal, sender) {
       status?.sourceHeight ? `${describeWait(status.waitingFor ?? "")}.` : "Not known yet.",
     ];
   });
+  for (const [index, payment] of payments.entries()) rows[index]?.push(createReference(payment));
   if (isLocal) {
     const section = createSection(
       "Payment",
-      createTable({ Amount: "number", To: "text", Kind: "prose" }, rows),
+      createTable({ Amount: "number", To: "text", Kind: "prose", Reference: "prose" }, rows),
     );
     if (!mint && payments[0]?.recipient === sender.trim().toLowerCase())
       section.append(createNote(SELF_TRANSFER_NOTE));
     return [section];
   }
   const table = createTable(
-    { Amount: "number", To: "text", Position: "number", Status: "prose" },
+    { Amount: "number", To: "text", Position: "number", Status: "prose", Reference: "prose" },
     rows,
   );
   return [createSection("Outputs", table)];
@@ -192,10 +213,11 @@ function createStatusView(transfer, signal) {
   const paymentView = createElement("div");
   /** @type {Responses["GetPayments"]} */
   let operation = {};
-  const isLocal = () => operation.payments?.[0]?.destination === transfer.source;
+  const isLocal = () =>
+    operation.setsRecords === true || operation.payments?.[0]?.destination === transfer.source;
   /** Needs only the source, so it shows a transfer whose status cannot be read. */
   async function loadPayments() {
-    if (operation.payments) return;
+    if (operation.payments ?? operation.setsRecords) return;
     const found = await callApi("GetPayments", transfer, signal);
     await loadListings(found.payments ?? [], signal);
     operation = found;

@@ -33,6 +33,7 @@ export interface Payment {
   token: string;
   amount: string;
   transferId: string;
+  reference?: string;
 }
 
 export type Exit = Payment & { position: string };
@@ -41,7 +42,6 @@ export interface Certificate {
   header: {
     height: string;
     hash: string;
-    timestampMs: string;
     exitCount: number;
     claimCount: number;
   };
@@ -98,14 +98,33 @@ export interface Responses {
   GetTransferStatus: TransferStatus;
   FindWallet: Page & { chains?: number[]; incomingChains?: number[] };
   GetPayments: {
-    payments?: Pick<Payment, "destination" | "recipient" | "token" | "amount">[];
+    payments?: Pick<Payment, "destination" | "recipient" | "token" | "amount" | "reference">[];
     mint?: boolean;
+    setsRecords?: boolean;
   };
   ListBalances: Page & { height: string; balances?: { token: string; amount: string }[] };
   ListHistory: Page & {
-    entries?: (Payment & { kind: string; height: string; timestampMs: string })[];
+    entries?: (Payment & {
+      kind: string;
+      height: string;
+      bookedAtMs: string;
+      selfTransfer?: boolean;
+    })[];
+  };
+  /** With `nextPageToken`, it has no other field. */
+  GetStatement: Page & {
+    fromMs: string;
+    toMs: string;
+    balances?: Record<
+      "token" | "openingAmount" | "closingAmount" | "debitCount" | "creditCount",
+      string
+    >[];
+    entriesPageToken?: string;
+  };
+  ListStatementEntries: Page & {
+    entries?: { entry: Payment & { bookedAtMs: string }; debit?: boolean; credit?: boolean }[];
   };
   ListUnclaimedTransfers: Page & {
-    transfers?: { exit: Exit; waitingFor: string; timestampMs: string }[];
+    transfers?: { exit: Exit; waitingFor: string; bookedAtMs: string }[];
   };
 }

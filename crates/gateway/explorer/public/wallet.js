@@ -7,6 +7,7 @@ import {
   createElement,
   createNote,
   createNumberForm,
+  createReference,
   createSection,
   createTable,
   createTransferLink,
@@ -15,6 +16,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPagedView } from "./loading.js";
+import { createStatementForm } from "./statement.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
 import { describeWait, SELF_TRANSFER_NOTE, UNKNOWN_OUTCOME_ADVICE } from "./transfer.js";
@@ -64,14 +66,15 @@ function createBalanceView(account, signal) {
  * @param {boolean} isSender
  */
 function createTransferTable(transfers, isSender) {
-  const rows = transfers.map(({ exit, waitingFor, timestampMs }) => [
+  const rows = transfers.map(({ exit, waitingFor, bookedAtMs }) => [
     createTransferLink(exit),
     createAmount(exit),
     isSender
       ? createWalletLink(exit.recipient, exit.destination)
       : createWalletLink(exit.sender, exit.source),
-    formatTime(timestampMs),
+    formatTime(bookedAtMs),
     describeWait(waitingFor),
+    createReference(exit),
   ]);
   return createTable(
     {
@@ -80,6 +83,7 @@ function createTransferTable(transfers, isSender) {
       [isSender ? "To" : "From"]: "text",
       Sent: "text",
       Status: "prose",
+      Reference: "prose",
     },
     rows,
   );
@@ -132,9 +136,9 @@ function createUnclaimedSections(account, role, signal) {
   return [createSection(title, view), unknownOutcomes];
 }
 
-/** @param {{ kind: string, sender: string, recipient: string }} entry */
-function isSelfTransfer({ kind, sender, recipient }) {
-  return kind === "ENTRY_KIND_LOCAL" && sender === recipient;
+/** @param {{ selfTransfer?: boolean }} entry */
+function isSelfTransfer({ selfTransfer = false }) {
+  return selfTransfer;
 }
 
 /**
@@ -158,7 +162,8 @@ function createHistoryView(account, signal) {
         createAmount(entry),
         createWalletLink(entry.sender, entry.source),
         createWalletLink(entry.recipient, entry.destination),
-        formatTime(entry.timestampMs),
+        formatTime(entry.bookedAtMs),
+        createReference(entry),
       ]);
       return [
         createTable(
@@ -168,7 +173,8 @@ function createHistoryView(account, signal) {
             Amount: "number",
             From: "text",
             To: "text",
-            Time: "prose",
+            Booked: "prose",
+            Reference: "prose",
           },
           rows,
         ),
@@ -196,6 +202,7 @@ function createAccountSections(account, signal) {
       createNote(HISTORY_NOTE),
       createHistoryView(account, signal),
     ),
+    createSection("Statement", createStatementForm(account)),
   ];
 }
 

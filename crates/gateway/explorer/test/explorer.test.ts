@@ -57,6 +57,35 @@ async function runWhileSuspended(nodes: string[], check: () => Promise<void>): P
   }
 }
 
+test("a transfer's stages and a wallet's statement show booking times", async (context) => {
+  const recipient = await generateAddress();
+  const withdrawal = buildWithdrawal(recipient, [2_000_000n, 500_000n], "automatic");
+  const { receipt, transferId } = await submitAction(0, withdrawal);
+  await client.waitForSettlement(receipt);
+  const page = await openPage(context, `#/transfer/${transferId}`);
+  await page.getByRole("status").getByText("Settled").waitFor();
+  const [debitedAt = "", settledAt = ""] = await page.locator(".steps time").allTextContents();
+  assert.match(debitedAt, /\.\d{3} UTC$/);
+  assert.ok(debitedAt <= settledAt);
+
+  await page.goto(`${devnet.explorerUrl}#/wallet/${recipient}?chain=1`);
+  await page.getByLabel("First day").fill("");
+  await page.getByRole("button", { name: "Open statement" }).click();
+  await waitForText(page, /^Booked from the genesis until before .* has not ended/);
+  const entries = findSection(page, "Entries");
+  assert.deepEqual(await readColumn(entries, 4), ["2 DEV0", "0.5 DEV0"]);
+  assert.equal((await readColumn(entries, 1)).at(-1), settledAt);
+  const cells = await findSection(page, "Balances").locator("td").allTextContents();
+  assert.deepEqual(cells, ["DEV0 (0:0)", "0 DEV0", "2.5 DEV0", "0", "2"]);
+  for (const [days, expected] of [
+    ["last=2020-01-01", "No entry is booked in this period"],
+    ["last=2999-01-01", "This period has not ended"],
+    ["first=2020-02-30", "“2020-02-30” is not a date"],
+  ] as const) {
+    await waitForText(await openPage(context, `#/statement/1?${days}`), expected);
+  }
+});
+
 test("amounts are exact", () => {
   assert.equal(formatAmount("0", 6), "0");
   assert.equal(formatAmount("1", 18), "0.000000000000000001");

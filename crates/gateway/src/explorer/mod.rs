@@ -35,6 +35,7 @@ const FILES: &[(&str, &[u8])] = embed_files![
     "loading.js",
     "main.js",
     "overview.js",
+    "statement.js",
     "summary.js",
     "throughput.js",
     "tokens.js",

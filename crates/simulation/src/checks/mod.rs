@@ -4,6 +4,7 @@ mod answers;
 mod certificates;
 mod ledger;
 mod model;
+mod statements;
 mod statuses;
 mod time;
 
@@ -46,6 +47,8 @@ const CHECKS: &[(&str, Check)] = &[
     ("final errors are justified", answers::check_errors),
     ("receipts and proofs verify", answers::check_proofs),
     ("balances match the model", ledger::check_balances),
+    ("a credit is never booked before its debit", statements::check_booking_times),
+    ("statements match the model", statements::check_statements),
     ("supply is conserved", ledger::check_supply),
     ("every chain passes the audit", ledger::check_audits),
 ];

@@ -6,6 +6,7 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::credit_waits::WaitForCredits;
 use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
+use buttonwood_messages::statement::{GetStatement, StatementScope};
 use buttonwood_protocol::{ChainId, Height, TransferKind};
 
 use super::Generator;
@@ -26,11 +27,24 @@ impl Generator {
                 | ChainRequest::ReadTransfers(_)
                 | ChainRequest::ReadEpochs(_)
                 | ChainRequest::WaitForCredits(_)
+                | ChainRequest::GetStatement(_)
         );
         if matches!(target, Target::Gateway | Target::WaitingGateway { .. }) && !has_public_call {
             target = Target::Leader;
         }
         drop(self.client.send_request(chain, target, request).await);
+    }
+
+    /// The period ends at about the present, so it may be incomplete.
+    fn draw_statement(&self) -> GetStatement {
+        let scope = StatementScope {
+            wallet: self.draw_one_in(2).then(|| self.draw_wallet()),
+            token: self.draw_one_in(4).then(|| get_token(self.draw_chain())),
+        };
+        let now_ms = self.client.endpoint.get_host().get_unix_time_ms();
+        let from_ms = now_ms - self.client.draw_below(5_000);
+        let to_ms = self.draw_one_in(2).then(|| from_ms + self.client.draw_below(3_000));
+        GetStatement { scope, from_ms, to_ms, progress: None }
     }
 
     /// Returns `None` for a read of the aggregator.
@@ -79,6 +93,7 @@ impl Generator {
                     false => (exit.source, ReadEpochs { from_height, max_count: 2 }.into()),
                 }
             }
+            15 if self.draw_one_in(2) => (self.draw_chain(), self.draw_statement().into()),
             15 => {
                 let (kinds, order) = (EntryKind::ALL.into(), Order::NewestFirst);
                 let call = ListHistory {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use buttonwood_messages::chain::{
     ChainReply, ChainRequest, GetClaim, GetOperation, OperationStatus,
 };
+use buttonwood_messages::statement::{GetStatement, StatementProgress};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{CertifiedEpoch, Height, NodeId, SignedOperation};
 use buttonwood_simulation::checks::{list_invariants, list_violations};
@@ -119,6 +120,18 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
             );
         }
         "balances match the model" => get_last_balances(outcome).wallets.swap(0, 1),
+        "a credit is never booked before its debit" => {
+            let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
+            epoch.certificate.inclusion.checkpoint.checkpoint.time_ms -= HOUR_MS;
+        }
+        "statements match the model" => {
+            let scope = Default::default();
+            let request = GetStatement { scope, from_ms: 0, to_ms: Some(0), progress: None };
+            // It lacks the balances of the genesis.
+            let (statement, period_entries, unreverted_entries) = Default::default();
+            let reply = StatementProgress { statement, period_entries, unreverted_entries };
+            append_call(outcome, &call, request.into(), ChainReply::GetStatement(reply));
+        }
         "supply is conserved" => get_last_balances(outcome).wallets[0][0].1.0 += 1,
         "every chain passes the audit" => {
             let epoch = find_epoch(outcome, |epoch| !epoch.record.operations.is_empty());

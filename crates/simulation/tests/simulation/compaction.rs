@@ -5,6 +5,9 @@ use buttonwood_messages::chain::{
     ReadTransfers, SubmitClaim, SubmitOperations,
 };
 use buttonwood_messages::listing::{EntryKind, ListCertificates, ListHistory, Order, ReadExits};
+use buttonwood_messages::statement::{
+    EntryRange, GetStatement, ListStatementEntries, StatementScope,
+};
 use buttonwood_protocol::{
     ClaimMode, Height, OperationReceipt, SignedOperation, TransferKind, encode,
 };
@@ -46,6 +49,25 @@ pub fn read_answers(
             add_answer!(chain, ListHistory { wallet, kinds, order, after: None, max_count: 4 }, .entries);
             add_answer!(chain, ListCertificates { from_height: None, order, max_count: 3 });
             add_answer!(chain, ReadEpochs { from_height: Height(1), max_count: 4 });
+        }
+        let to_ms = Some(receipt.certificate.inclusion.get_checkpoint().time_ms + 1);
+        for wallet in [None, Some(sender)] {
+            let scope = StatementScope { wallet, token: None };
+            let mut call = GetStatement { scope, from_ms: 0, to_ms, progress: None };
+            while call.progress.as_ref().is_none_or(|it| it.unreverted_entries.is_some()) {
+                call.progress = Some(client.retry_call(SOURCE, call.clone()).await.unwrap());
+            }
+            let (progress, mut entries) = (call.progress.unwrap(), Vec::new());
+            let mut next = progress.period_entries;
+            while let Some(range) = next {
+                let call = ListStatementEntries { scope, range, max_count: 1_000 };
+                let page = client.retry_call(SOURCE, call).await.unwrap();
+                entries.extend(page.items);
+                next = page.next.map(|after| EntryRange { after, ..range });
+            }
+            let debit_count = progress.statement.balances[&exit.payment.token].debit_count;
+            assert!(debit_count > 0 && entries.len() as u64 == debit_count);
+            answers.push((format!("the statement of {wallet:?}"), encode(&(progress, entries))));
         }
         answers
     })

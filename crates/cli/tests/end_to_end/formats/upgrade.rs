@@ -222,6 +222,7 @@ async fn check_upgrade(release: &Path, restored_nodes: &[NodeId], kill_delays: &
     settle_new_transfers(&network);
     network.check_balances(debited + 3, credited + unclaimed + 3).await;
     check_audits(&network);
+    crate::statements::check_whole_statements(&network).await;
     network.cluster.check_nodes().unwrap();
 }
 
