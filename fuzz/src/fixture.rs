@@ -31,26 +31,34 @@ fn list_operations(network: NetworkId, epoch_index: u8) -> Vec<SignedOperation> 
         token: TOKEN,
         amount,
         claim_mode,
-        reference: None,
+        reference: "INV-é".parse().ok().filter(|_| destination == 2),
     };
     let outputs = [(2, ClaimMode::Manual), (0, ClaimMode::Automatic)].map(build_output).into();
     let operation = match epoch_index {
         0 => TokenOperation::Create { index: 0, amount, cap: Amount(99) },
         _ => TokenOperation::Mint { index: 0, amount },
     };
+    let build_record =
+        |index| WalletRecord { run_id: RecordRunId([index; 16]), value: vec![index] };
+    let (key, record) = (RecordKey([1; 16]), build_record(epoch_index));
+    let guard = RecordGuard { key, run_id: record.run_id };
+    let change =
+        RecordChange { key, expected: epoch_index.checked_sub(1).map(build_record), record };
     let actions = [
+        Action::SetRecords { held_token: TOKEN, changes: vec![change] },
+        Action::new_transfer(recipient, TOKEN, amount, "local".parse().ok()),
         Action::Withdraw { outputs },
         Action::Transfer { recipient, token: TOKEN, amount },
         Action::Issue { recipient, operation },
     ];
     let sign_action = |(index, action)| {
-        let transfer_id = TransferId([3 * epoch_index + index; 16]);
+        let transfer_id = TransferId([5 * epoch_index + index; 16]);
         Operation {
             chain: ChainId(CHAIN),
             transfer_id,
             valid_until_ms: u64::MAX,
             action,
-            guard: None,
+            guard: (index == 1).then(|| Box::new(guard)),
         }
         .sign(network, &derive_key("wallet", 0))
     };
@@ -75,9 +83,18 @@ fn certify_epoch(network: &mut TestNetwork, claims: Vec<ClaimBundle>) -> Certifi
 
 impl Fixture {
     fn build() -> Self {
-        let mut network = TestNetwork::new(3, Amount(1 << 100), Position(u32::MAX.into()));
+        let mut network = TestNetwork::from_version(
+            3,
+            Amount(1 << 100),
+            Position(u32::MAX.into()),
+            ProtocolVersion::V2,
+        );
         let certify_exits = |network: &mut TestNetwork, source| {
-            let withdrawals = (1..=5).map(|amount| build_withdrawal(CHAIN, amount));
+            let withdrawals = (1..=5).map(|amount| {
+                let mut withdrawal = build_withdrawal(CHAIN, amount);
+                withdrawal.payment.reference = "A-2".parse().ok().filter(|_| amount == 2);
+                withdrawal
+            });
             let bundles = network.certify_withdrawals(source, withdrawals.collect());
             <[ClaimBundle; 5]>::try_from(bundles).expect(IS_VALID)
         };

@@ -127,11 +127,12 @@ fn mutate_list<T: Clone>(items: &mut Vec<T>, random: &mut StdRng) -> Option<()> 
 }
 
 fn mutate_payment(payment: &mut Payment, random: &mut StdRng) {
-    let Payment { token, amount, claim_mode, .. } = payment;
-    match (random.random_range(0..4), *claim_mode) {
+    let Payment { token, amount, claim_mode, reference, .. } = payment;
+    match (random.random_range(0..5), *claim_mode) {
         (0, ClaimMode::Automatic) => *claim_mode = ClaimMode::Manual,
         (0, ClaimMode::Manual) => *claim_mode = ClaimMode::Automatic,
         (1, _) => mutate_one_of!(random, token.issuer.0, token.index),
+        (2, _) => *reference = reference.xor("é".parse().ok()),
         _ => mutate_one_of!(random, amount.0),
     }
 }

@@ -69,6 +69,12 @@ class Reader:
         self.offset = start + length
         return self._data[start : self.offset]
 
+    def skip_tag(self, tag: int) -> bool:
+        """Consume the next byte if it is `tag`, and return whether it was."""
+        is_present = self._data[self.offset : self.offset + 1] == bytes([tag])
+        self.offset += is_present
+        return is_present
+
     def read_hash(self) -> bytes:
         return self.read_bytes(HASH_BYTES)
 

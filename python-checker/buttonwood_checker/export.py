@@ -14,7 +14,7 @@ from .registry_types import Genesis, RegistryEntry
 from .witness import verify_witness
 from .witness_types import Witness
 
-FILE_PREFIX = b"buttonwood-export\x01"
+FILE_PREFIX = b"buttonwood-export"
 _CHUNK_BYTES = 2**20
 _RANGE_BYTES = 16
 
@@ -51,10 +51,18 @@ def verify_export(stream: BinaryIO, expected_network_id: bytes | None = None) ->
         prefix = _read_bytes(stream, len(FILE_PREFIX))
         if prefix != FILE_PREFIX:
             raise VerificationError(f"found {prefix!r}, expected {FILE_PREFIX!r}")
+        version = _read_bytes(stream, 1)[0]
+        if version not in (1, 2):
+            raise VerificationError(f"export version is {version}, expected 1 or 2")
     with prefix_errors("origin (epoch 0)"):
         frame = _read_frame(stream)
         base_height, last_height = decode_exact(frame[:_RANGE_BYTES], _decode_range)
         registry, header = _verify_origin(frame[_RANGE_BYTES:], expected_network_id)
+    if version != registry.protocol_version:
+        raise VerificationError(
+            f"file prefix: export version is {version}, but its registry has protocol version "
+            f"{registry.protocol_version}"
+        )
     if base_height != 0:
         raise VerificationError(
             f"file starts at epoch {base_height + 1}, but this checker needs an export from "

@@ -6,11 +6,15 @@ from typing import Self
 
 from .borsh import Reader, check_uint
 from .errors import VerificationError
-from .exits import TokenId
+from .exits import TokenId, read_flagged_fields, read_reference
 from .hashing import Tag, hash_value
 from .headers import EpochHeader, build_first_header
 from .merkle_map import KeyKind, MerkleMap, build_key
 from .witness_types import TokenOperation
+
+GUARD_TAG = 0xFF
+MAX_RECORD_CHANGES = 4
+MAX_RECORD_VALUE_BYTES = 128
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,17 +86,38 @@ def skip_signed_operation(reader: Reader) -> None:
     reader.read_variant("WalletKey", 1)
     reader.read_public_key()
     reader.read_bytes(4 + 16 + 8)  # chain, transfer_id, valid_until_ms
-    match reader.read_variant("Action", 3):
+    if reader.skip_tag(GUARD_TAG):
+        reader.read_bytes(16 + 16)  # key, run_id
+    match reader.read_variant("Action", 5):
         case 0:  # Withdraw
             reader.read_list(_skip_output)
         case 1:  # Transfer
             reader.read_bytes(20 + 8 + 16)  # recipient, token, amount
-        case _:  # Issue
+        case 2:  # Issue
             reader.read_address()
             TokenOperation.decode(reader)
+        case 3:  # TransferWithReference
+            reader.read_bytes(20 + 8 + 16)
+            read_reference(reader)
+        case _:  # SetRecords
+            TokenId.decode(reader)
+            if len(reader.read_list(_skip_record_change)) > MAX_RECORD_CHANGES:
+                raise VerificationError(f"an operation sets over {MAX_RECORD_CHANGES} records")
     reader.read_signature()
 
 
 def _skip_output(reader: Reader) -> None:
     reader.read_bytes(4 + 20 + 8 + 16)  # destination, recipient, token, amount
-    reader.read_variant("ClaimMode", 2)
+    read_flagged_fields(reader)
+
+
+def _skip_record_change(reader: Reader) -> None:
+    reader.read_bytes(16)  # key
+    reader.read_option(_skip_record)
+    _skip_record(reader)
+
+
+def _skip_record(reader: Reader) -> None:
+    reader.read_bytes(16)  # run_id
+    if len(reader.read_bytes(reader.read_uint(32))) > MAX_RECORD_VALUE_BYTES:
+        raise VerificationError(f"a record's value has over {MAX_RECORD_VALUE_BYTES} bytes")

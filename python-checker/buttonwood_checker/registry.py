@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import assert_never
 
 from . import registry_types as types
@@ -56,6 +57,10 @@ class Registry:
         _check_public_key(genesis.aggregator_key)
         self.network_id = genesis.network_id
         self.version = 0
+        self.protocol_version = genesis.protocol_version
+        self._is_genesis_upgraded = genesis.protocol_version > 1
+        # By chain, the registry version from which on it has protocol version 2.
+        self._upgrade_versions: dict[int, int] = {}
         self._operator_key = genesis.operator_key
         self._aggregator_keys = [AggregatorKey(genesis.aggregator_key, first_sequence=1)]
         self._threshold = genesis.attestation_threshold
@@ -75,6 +80,8 @@ class Registry:
             with prefix_errors(f"chain {chain_id}"):
                 check_headers_equal(header, expected)
                 self._add_chain(chain.key, chain.quota, _Chain(header, admission_version=0))
+            if self._is_genesis_upgraded:
+                self._upgrade_versions[chain_id] = 0
         for listing in genesis.listed_tokens:
             self._list_token(listing)
 
@@ -87,6 +94,10 @@ class Registry:
     def check_chain_listed(self, chain: int, version: int) -> None:
         if not 0 <= chain < len(self._chains) or self._chains[chain].admission_version > version:
             raise VerificationError(f"registry version {version} does not list chain {chain}")
+
+    def check_chain_upgraded(self, chain: int, version: int) -> None:
+        if self._upgrade_versions.get(chain, version + 1) > version:
+            raise VerificationError(f"registry version {version} does not upgrade chain {chain}")
 
     def get_first_header(self, chain: int) -> EpochHeader:
         self.check_chain_listed(chain, self.version)
@@ -118,9 +129,11 @@ class Registry:
 
     def _apply_change(self, entry: types.RegistryEntry) -> None:
         match entry.change:
-            case types.AdmitChain(key, quota, ledger_hash, _):
+            case types.AdmitChain(key, quota, ledger_hash, has_replicas):
                 first_header = build_first_header(len(self._chains), ledger_hash)
                 self._add_chain(key, quota, _Chain(first_header, entry.version))
+                if has_replicas and self._is_genesis_upgraded:
+                    self._upgrade_versions[first_header.chain] = entry.version
             case types.SetChainActive(chain, _):
                 self.check_chain_listed(chain, self.version)
             case types.SetChainQuota(chain, quota):
@@ -151,8 +164,20 @@ class Registry:
                 self._check_checker_active(checker)
                 self._check_new_checker_key(key)
                 self._checker_keys[checker] = key
+            case types.UpgradeChains(chains):
+                self._upgrade_chains(chains, entry.version)
             case _:
                 assert_never(entry.change)
+
+    def _upgrade_chains(self, chains: tuple[int, ...], version: int) -> None:
+        if not chains or any(left >= right for left, right in pairwise(chains)):
+            raise VerificationError(f"chains {chains} are empty or not strictly ascending")
+        for chain in chains:
+            self.check_chain_listed(chain, self.version)
+            if chain in self._upgrade_versions:
+                raise VerificationError(f"chain {chain} is already upgraded")
+        self._upgrade_versions.update(dict.fromkeys(chains, version))
+        self.protocol_version = 2
 
     def _add_chain(self, key: bytes, quota: types.Quota, chain: _Chain) -> None:
         _check_public_key(key)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from .borsh import Reader
+from .errors import VerificationError
 from .exits import TokenId
 from .hashing import Tag, hash_value
 from .headers import EpochHeader
@@ -45,11 +46,22 @@ class TokenListing:
         )
 
 
+def _read_genesis_version(reader: Reader) -> int:
+    """A zero, which is no valid attestation threshold, announces a version above 1."""
+    if not reader.skip_tag(0):
+        return 1
+    version = reader.read_uint(8)
+    if version != 2:
+        raise VerificationError(f"genesis protocol version is {version}, expected 2")
+    return version
+
+
 @dataclass(frozen=True, slots=True)
 class Genesis:
     time_ms: int
     operator_key: bytes
     aggregator_key: bytes
+    protocol_version: int
     attestation_threshold: int
     checker_keys: tuple[bytes, ...]
     chains: tuple[GenesisChain, ...]
@@ -63,6 +75,7 @@ class Genesis:
             time_ms=reader.read_uint(64),
             operator_key=reader.read_public_key(),
             aggregator_key=reader.read_public_key(),
+            protocol_version=_read_genesis_version(reader),
             attestation_threshold=reader.read_uint(8),
             checker_keys=reader.read_list(Reader.read_public_key),
             chains=reader.read_list(GenesisChain.decode),
@@ -139,6 +152,11 @@ class RevertCheckpoints:
     key_version: int
 
 
+@dataclass(frozen=True, slots=True)
+class UpgradeChains:
+    chains: tuple[int, ...]
+
+
 RegistryChange = (
     AdmitChain
     | SetChainActive
@@ -152,11 +170,12 @@ RegistryChange = (
     | RotateOperatorKey
     | RotateCheckerKey
     | RevertCheckpoints
+    | UpgradeChains
 )
 
 
 def _decode_change(reader: Reader) -> RegistryChange:
-    match reader.read_variant("RegistryChange", 12):
+    match reader.read_variant("RegistryChange", 13):
         case 0:
             key, quota = reader.read_public_key(), Quota.decode(reader)
             return AdmitChain(key, quota, reader.read_hash(), reader.read_bool())
@@ -180,8 +199,10 @@ def _decode_change(reader: Reader) -> RegistryChange:
             return RotateOperatorKey(reader.read_public_key())
         case 10:
             return RotateCheckerKey(reader.read_uint(16), reader.read_public_key())
-        case _:
+        case 11:
             return RevertCheckpoints(reader.read_public_key(), reader.read_uint(32))
+        case _:
+            return UpgradeChains(reader.read_list(lambda items: items.read_uint(32)))
 
 
 @dataclass(frozen=True, slots=True)

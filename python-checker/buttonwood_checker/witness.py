@@ -13,7 +13,6 @@ from .registry import Registry
 from .transitions import apply_token_operation, create_exits, nullify_claims, update_balances
 from .witness_types import Witness
 
-WITNESS_VERSION = 1
 MAX_WITNESS_BYTES = 48 * 2**20
 MAX_WITHDRAWALS = 262_144
 MAX_CREDITS = 65_536
@@ -33,6 +32,9 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
         registry.check_chain_listed(previous.chain, epoch_input.registry_version)
         for withdrawal in epoch_input.withdrawals:
             registry.check_chain_listed(withdrawal.destination, epoch_input.registry_version)
+            if withdrawal.payment.reference is not None:
+                for chain in (previous.chain, withdrawal.destination):
+                    registry.check_chain_upgraded(chain, epoch_input.registry_version)
     with prefix_errors("step 3 (previous state)"):
         frontier = Frontier(previous.height, state.frontier)
         _check_root("frontier", frontier.compute_root(), previous.exit_root)
@@ -82,8 +84,11 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
 
 def _check_form(witness: Witness) -> None:
     previous, epoch_input = witness.previous.header, witness.input
-    if witness.version != WITNESS_VERSION:
-        raise VerificationError(f"version is {witness.version}, expected {WITNESS_VERSION}")
+    payments = [item.payment for item in epoch_input.withdrawals]
+    payments += [credit.payment for credit in epoch_input.list_credits()]
+    expected_version = 2 if any(payment.reference is not None for payment in payments) else 1
+    if witness.version != expected_version:
+        raise VerificationError(f"version is {witness.version}, expected {expected_version}")
     for name, count, limit in (
         ("encoded length", witness.encoded_length, MAX_WITNESS_BYTES),
         ("withdrawal count", len(epoch_input.withdrawals), MAX_WITHDRAWALS),

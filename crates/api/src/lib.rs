@@ -16,7 +16,7 @@ mod wallet_record;
 
 pub use error::{convert_connect_error, read_connect_error, to_connect_error};
 pub use health::{ChainProblem, NetworkHealth, ProblemKind, ReplicaReports};
-pub use network::NetworkInfo;
+pub use network::{CLIENT_PROTOCOL_VERSION, NetworkInfo, check_protocol_version};
 pub use readable::Detail;
 pub use transfer_status::{ClaimWait, OutputStatus, Stage, TransferQuery, TransferStatus};
 

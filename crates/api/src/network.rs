@@ -2,13 +2,34 @@
 
 use std::sync::Arc;
 
-use buttonwood_messages::ApiError;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Genesis, NodeId, Registry, RegistryEntry, SignedCheckpoint, TokenListing,
+    ChainId, Genesis, NodeId, ProtocolVersion, Registry, RegistryEntry, SignedCheckpoint,
+    TokenListing,
 };
 
 use crate::field::{decode_field, decode_optional_field, encode_field, parse_text};
 use crate::proto;
+
+/// What this release's clients send as a request's `protocol_version`.
+pub const CLIENT_PROTOCOL_VERSION: Option<u32> = Some(ProtocolVersion::LATEST.to_number() as u32);
+
+/// Refuses a caller whose `protocol_version` cannot decode `subject`, which has the version `required`.
+pub fn check_protocol_version(
+    protocol_version: Option<u32>,
+    required: ProtocolVersion,
+    subject: impl std::fmt::Display,
+) -> Result<(), ApiError> {
+    let version = protocol_version.unwrap_or(ProtocolVersion::V1.to_number().into());
+    if version >= required.to_number().into() {
+        return Ok(());
+    }
+    let message = format!(
+        "{subject} has protocol version {required}, but the request's protocol_version is {version}; \
+         upgrade this program"
+    );
+    Err(ApiError::new(ErrorCode::UpgradeRequired, message))
+}
 
 /// What a client needs to verify receipts, sign operations and find servers.
 #[derive(Clone, Debug)]
@@ -42,6 +63,10 @@ impl proto::GetNetworkInfoResponse {
             network_id: registry.get_network().to_string(),
             chain_count: Some(registry.get_chain_count()),
             registry_version: Some(registry.get_version().0),
+            protocol_version: Some(registry.get_protocol_version().to_number().into()),
+            version_1_chains: (0..registry.get_chain_count())
+                .filter(|chain| !registry.is_chain_upgraded(ChainId(*chain)))
+                .collect(),
             checkpoint: checkpoint.map(|signed| proto::Checkpoint::from(&signed.checkpoint)).into(),
             nodes: nodes.into_iter().map(describe_node).collect(),
             listed_tokens: registry.iterate_token_listings().map(describe_listing).collect(),

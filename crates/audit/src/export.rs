@@ -6,14 +6,15 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{CertifiedEpoch, DecodeError, Hash, Height, decode, encode};
+use buttonwood_protocol::{
+    CertifiedEpoch, DecodeError, Hash, Height, ProtocolVersion, RegistryChange, decode, encode,
+};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
 use crate::{AuditError, ChainOrigin};
 
 pub const EXPORT_MAGIC: &[u8; 17] = b"buttonwood-export";
-const EXPORT_VERSION: u8 = 1;
 /// [`ExportReader::read_epochs`] stops after the epoch that passes this.
 const READ_BATCH_BYTES: usize = 16 << 20;
 /// The most that a frame's length allocates before its bytes have been read.
@@ -25,7 +26,10 @@ pub enum ExportError {
     Io(#[from] io::Error),
     #[error("the file is not a Buttonwood export")]
     NotAnExport,
-    #[error("export version {0} is not the supported version {EXPORT_VERSION}")]
+    #[error(
+        "export version {0} is not one of the supported versions, 1 to {latest}",
+        latest = ProtocolVersion::LATEST
+    )]
     UnsupportedVersion(u8),
     #[error("the export's header, before the first epoch, {0}")]
     Header(FrameFault),
@@ -47,6 +51,8 @@ pub enum FrameFault {
     Malformed(DecodeError),
     #[error("has a range that ends before it starts")]
     InvalidRange,
+    #[error("has another protocol version than the file's version byte")]
+    VersionMismatch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +65,15 @@ pub struct ExportHeader {
 }
 
 impl ExportHeader {
+    /// Returns the export's version, which is that of its registry.
+    fn find_protocol_version(&self) -> ProtocolVersion {
+        let mut changes = self.origin.registry_entries.iter().map(|entry| &entry.update.change);
+        match changes.any(|change| matches!(change, RegistryChange::UpgradeChains { .. })) {
+            true => ProtocolVersion::V2,
+            false => self.origin.genesis.protocol_version,
+        }
+    }
+
     /// Refuses a gap between `audited_height` and the first epoch.
     pub(crate) fn check_start(&self, audited_height: Height) -> Result<(), AuditError> {
         if self.base_height <= audited_height {
@@ -77,7 +92,7 @@ pub struct ExportWriter<W> {
 impl<W: Write> ExportWriter<W> {
     pub fn new(mut output: W, header: &ExportHeader) -> io::Result<Self> {
         output.write_all(EXPORT_MAGIC)?;
-        output.write_all(&[EXPORT_VERSION])?;
+        output.write_all(&[header.find_protocol_version().to_number()])?;
         let mut writer = Self { output };
         writer.write_frame(&encode(header))?;
         Ok(writer)
@@ -155,13 +170,17 @@ pub struct ExportReader<R> {
 
 impl<R: Read> ExportReader<R> {
     pub fn open(mut input: R) -> Result<(Self, ExportHeader), ExportError> {
-        match read_at_most(&mut input, EXPORT_MAGIC.len() + 1)?.strip_prefix(EXPORT_MAGIC) {
-            Some([EXPORT_VERSION]) => {}
-            Some([version]) => return Err(ExportError::UnsupportedVersion(*version)),
-            _ => return Err(ExportError::NotAnExport),
-        }
+        let version =
+            match read_at_most(&mut input, EXPORT_MAGIC.len() + 1)?.strip_prefix(EXPORT_MAGIC) {
+                Some(&[version]) if ProtocolVersion::try_from(version).is_ok() => version,
+                Some(&[version]) => return Err(ExportError::UnsupportedVersion(version)),
+                _ => return Err(ExportError::NotAnExport),
+            };
         let header: ExportHeader =
             Frame::decode_value(Frame::read(&mut input)?).map_err(ExportError::Header)?;
+        if version != header.find_protocol_version().to_number() {
+            return Err(ExportError::Header(FrameFault::VersionMismatch));
+        }
         let (read_height, last_height) = (header.base_height, header.last_height);
         if read_height > last_height {
             return Err(ExportError::Header(FrameFault::InvalidRange));

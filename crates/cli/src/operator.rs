@@ -9,7 +9,7 @@ use buttonwood_deployment::{AdmissionRequest, Publication, RegistryAdmin};
 use buttonwood_protocol::{
     ChainId, CheckerId, KeyHolder, PublicKey, Quota, Registry, TokenId, TokenListing,
 };
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
@@ -57,6 +57,16 @@ enum OperatorCommand {
     CloseChain { chain: ChainId },
     /// Certify a paused or closed chain's epochs again
     ResumeChain { chain: ChainId },
+    /// Raise chains to protocol version 2, which has references and records. It is irreversible, and
+    /// no client of release 0.3.0 or earlier can then read the registry
+    #[command(group(ArgGroup::new("selection").required(true)))]
+    UpgradeChains {
+        #[arg(group = "selection")]
+        chains: Vec<ChainId>,
+        /// Every chain with replicas. Name a chain that runs other software once that is upgraded
+        #[arg(long, group = "selection")]
+        all: bool,
+    },
     /// Change a chain's exit quota
     SetQuota {
         chain: ChainId,
@@ -241,6 +251,12 @@ async fn apply_change(
         PauseChain { chain } => admin.set_chain_active(chain, false).await,
         CloseChain { chain } => admin.close_chain(chain).await,
         ResumeChain { chain } => admin.set_chain_active(chain, true).await,
+        UpgradeChains { mut chains, all } => {
+            let registry = admin.get_registry();
+            let listed = (0..registry.get_chain_count()).map(ChainId);
+            chains.extend(listed.filter(|chain| all && !registry.lacks_replicas(*chain)));
+            admin.upgrade_chains(&chains).await
+        }
         SetQuota { chain, exits_per_second, burst_seconds } => {
             admin.set_chain_quota(chain, exits_per_second, burst_seconds).await
         }
@@ -317,6 +333,7 @@ fn describe_registry(registry: &Registry) -> Value {
                 "chain": id,
                 "is_active": record.is_active,
                 "is_closed": record.is_closed,
+                "protocol_version": 1 + u8::from(record.upgraded_version.is_some()),
                 "exits_per_second": record.quota.exits_per_second,
                 "burst_seconds": record.quota.burst_seconds,
                 "key": record.key.to_string(),

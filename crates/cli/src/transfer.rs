@@ -6,7 +6,8 @@ use buttonwood_client::{
 };
 use buttonwood_input::{parse_amount, parse_token, refuse_value};
 use buttonwood_protocol::{
-    Action, Address, ChainId, ClaimMode, Exit, OperationReceipt, Output, Registry, TransferId,
+    Action, Address, ChainId, ClaimMode, Exit, OperationReceipt, Output, Reference, Registry,
+    TransferId,
 };
 use clap::{ArgGroup, Args};
 use futures::future::join_all;
@@ -16,7 +17,7 @@ use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
 use crate::payout::{PayoutArguments, run_payout};
 use crate::signer::{Signer, SignerArguments};
-use crate::views::add_amount;
+use crate::views::{add_amount, describe_reference};
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("payments").required(true).args(["to", "output", "file"])))]
@@ -40,6 +41,10 @@ pub struct TransferArguments {
     #[arg(long, conflicts_with_all = ["destination", "token"])]
     #[arg(value_name = "DESTINATION,ADDRESS,TOKEN,AMOUNT")]
     output: Vec<String>,
+    /// Text for the recipient, such as an invoice number: up to 64 bytes, public and permanent. Each
+    /// --output gets it
+    #[arg(long, conflicts_with = "file", value_name = "TEXT")]
+    reference: Option<Reference>,
     /// Leave the exits for `claim`, even if a destination refuses them now; return once certified
     #[arg(long, conflicts_with = "file")]
     manual: bool,
@@ -56,7 +61,14 @@ impl TransferArguments {
         let build_output = |destination, recipient, token: &str, amount: &str| {
             let token = parse_token(token, registry)?;
             let amount = parse_amount(amount, token, registry)?;
-            Ok(Output { destination, recipient, token, amount, claim_mode, reference: None })
+            Ok(Output {
+                destination,
+                recipient,
+                token,
+                amount,
+                claim_mode,
+                reference: self.reference,
+            })
         };
         let (Some(recipient), Some(token), Some(amount)) = (self.to, &self.token, &self.amount)
         else {
@@ -79,7 +91,9 @@ impl TransferArguments {
                 let message = "--manual needs a --destination other than --chain";
                 Err(ApiError::new(ErrorCode::InvalidArgument, message))
             }
-            Output { token, amount, .. } => Ok(Action::Transfer { recipient, token, amount }),
+            Output { token, amount, .. } => {
+                Ok(Action::new_transfer(recipient, token, amount, self.reference))
+            }
         }
     }
 }
@@ -95,9 +109,12 @@ pub async fn run_command(
     let registry = signer.client.get_registry();
     let action = arguments.build_action(signer.chain, &registry)?;
     let (transfer_id, receipt) = signer.submit_action(arguments.signer.id, action.clone()).await?;
-    if let Action::Transfer { recipient, token, amount } = action {
+    if let Action::Transfer { recipient, token, amount }
+    | Action::TransferWithReference { recipient, token, amount, .. } = action
+    {
         let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
         report["recipient"] = json!(recipient.to_string());
+        report["reference"] = describe_reference(action.get_local_reference());
         return Ok(add_amount(report, token, amount, &registry));
     }
     let reported = fetch_outputs(&signer, transfer_id, receipt.get_exits()).await;

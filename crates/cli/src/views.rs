@@ -4,7 +4,7 @@ use buttonwood_client::listings::EntryKind;
 use buttonwood_client::{OutputStatus, TransferQuery, TransferStatus};
 use buttonwood_input::format_decimal;
 use buttonwood_protocol::{
-    Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Registry, TokenId, TokenListing,
+    Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Reference, Registry, TokenId, TokenListing,
 };
 use serde_json::{Value, json};
 
@@ -40,6 +40,11 @@ pub fn add_amount(view: Value, token: TokenId, amount: Amount, registry: &Regist
     view
 }
 
+/// The field must be named `reference`, so that the text form quotes it.
+pub fn describe_reference(reference: Option<&Reference>) -> Value {
+    json!(reference.map(Reference::as_str))
+}
+
 pub fn describe_exit(exit: &Exit, registry: &Registry) -> Value {
     let payment = &exit.payment;
     let view = json!({
@@ -53,6 +58,7 @@ pub fn describe_exit(exit: &Exit, registry: &Registry) -> Value {
             ClaimMode::Automatic => "automatic",
             ClaimMode::Manual => "manual",
         },
+        "reference": describe_reference(payment.reference.as_ref()),
     });
     add_amount(view, payment.token, payment.amount, registry)
 }
@@ -80,6 +86,7 @@ fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> V
         "position": exit.position.to_string(),
         "destination": exit.destination.0,
         "recipient": exit.payment.recipient.to_string(),
+        "reference": describe_reference(exit.payment.reference.as_ref()),
         "stage": status.get_stage().get_name(),
         "destination_height": height.map(|height| height.0),
         "settled_at": settled_at,

@@ -1,13 +1,14 @@
-//! Reads one chain: balances, certificates, epochs, genesis and replica status.
+//! Reads one chain: balances, records, certificates, epochs, genesis and replica status.
 
 use std::sync::Arc;
 
 use buttonwood_api::field::{check_length, decode_field, parse_amount, parse_text, require_field};
-use buttonwood_api::proto;
+use buttonwood_api::{CLIENT_PROTOCOL_VERSION, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{Balances, MAX_BATCH_WALLETS, ReplicaStatus};
 use buttonwood_protocol::{
-    Address, Amount, Certificate, CertifiedEpoch, ChainGenesis, ChainId, Height, TokenId, Witness,
+    Address, Amount, Certificate, CertifiedEpoch, ChainGenesis, ChainId, Height, RecordKey,
+    TokenId, WalletRecord, Witness,
 };
 
 use crate::Client;
@@ -64,6 +65,27 @@ impl Client {
         Ok(balance.map_or(Amount::ZERO, |balance| balance.1))
     }
 
+    /// Reads up to 16 records of `wallet`, all in the latest committed epoch. No proof covers them.
+    pub async fn get_records(
+        &self,
+        chain: ChainId,
+        wallet: Address,
+        keys: &[RecordKey],
+    ) -> Result<Vec<Option<WalletRecord>>, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetRecordsRequest {
+                chain: Some(chain.0),
+                wallet: wallet.to_string(),
+                keys: keys.iter().map(RecordKey::to_string).collect(),
+            };
+            let results = server.stub.get_records(request).await?.into_owned().results;
+            check_match(results.len() == keys.len(), "the number of records")?;
+            let records = results.iter().map(|result| result.record.as_option());
+            accept_field(records.map(|it| it.map(WalletRecord::try_from).transpose()).collect())
+        });
+        call.await
+    }
+
     /// Checks that `certificate` is valid, of `chain` and, if that is given, at `height`.
     pub(crate) async fn verify_certificate(
         &self,
@@ -104,7 +126,11 @@ impl Client {
         height: Height,
     ) -> Result<(Certificate, Witness), ApiError> {
         let call = self.caller.call(Some(chain), |server| async move {
-            let request = proto::GetWitnessRequest { chain: Some(chain.0), height: Some(height.0) };
+            let request = proto::GetWitnessRequest {
+                chain: Some(chain.0),
+                height: Some(height.0),
+                protocol_version: CLIENT_PROTOCOL_VERSION,
+            };
             let response = server.stub.get_witness(request).await?.into_owned();
             let certificate: Certificate =
                 accept_field(decode_field("encoded_certificate", &response.encoded_certificate))?;
@@ -131,6 +157,7 @@ impl Client {
                 chain: Some(chain.0),
                 from_height: Some(from_height.0),
                 max_count: Some(max_count),
+                protocol_version: CLIENT_PROTOCOL_VERSION,
             };
             let messages = server.stub.read_epochs(request).await?.into_owned().epochs;
             check_match(

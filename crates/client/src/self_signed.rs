@@ -92,7 +92,10 @@ async fn fetch_signed_certificate(
     // The response proves itself, and this connection carries no other call.
     let config = start_config().dangerous().with_custom_certificate_verifier(Arc::new(NoVerifier));
     let stub = build_stub(uri, None, build_tls_connector(config.with_no_client_auth()));
-    let response = stub.get_tls_certificate(proto::GetTlsCertificateRequest {}).await?.into_owned();
+    let request = proto::GetTlsCertificateRequest {
+        protocol_version: buttonwood_api::CLIENT_PROTOCOL_VERSION,
+    };
+    let response = stub.get_tls_certificate(request).await?.into_owned();
     let network = response.network.into_option().unwrap_or_default();
     let info: NetworkInfo = accept_field(network.try_into())?;
     let signed: SignedTlsCertificate =

@@ -56,7 +56,9 @@ impl ClockReading {
 }
 
 pub(crate) async fn fetch_network_info(server: &Server) -> Result<NetworkInfo, Failure> {
-    let response = server.stub.get_network_info(proto::GetNetworkInfoRequest {}).await?;
+    let request =
+        proto::GetNetworkInfoRequest { protocol_version: buttonwood_api::CLIENT_PROTOCOL_VERSION };
+    let response = server.stub.get_network_info(request).await?;
     accept_field(response.into_owned().try_into())
 }
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use buttonwood_node::FIRST_INCARNATION;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use buttonwood_protocol::{
-    ChainGenesis, ChainId, Genesis, GenesisChain, GroupId, NetworkId, NodeId, NodeRecord,
-    ProtocolVersion, Registry, SecretKey, TokenId, TokenListing, assign_issued_amounts,
+    ChainGenesis, ChainId, Genesis, GenesisChain, GroupId, NetworkId, NodeId, NodeRecord, Registry,
+    SecretKey, TokenId, TokenListing, assign_issued_amounts,
 };
 use buttonwood_runtime::Host;
 use rayon::prelude::*;
@@ -207,7 +207,7 @@ fn build_genesis(
         checker_keys: keys.checkers.iter().map(SecretKey::get_public_key).collect(),
         chains: genesis_chains,
         listed_tokens,
-        protocol_version: ProtocolVersion::V1,
+        protocol_version: spec.protocol_version,
     };
     Ok((genesis, chains))
 }

@@ -8,8 +8,8 @@ use buttonwood_chain::{ChainSettings, EpochCadence};
 use buttonwood_checker::CheckerSettings;
 use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainId, GroupId, NodeId, Position, Quota, TokenId, TokenListing,
-    list_replicas,
+    Address, Allocation, Amount, ChainId, GroupId, NodeId, Position, ProtocolVersion, Quota,
+    TokenId, TokenListing, list_replicas,
 };
 use buttonwood_relayer::RelayerSettings;
 use serde::Deserialize;
@@ -99,6 +99,8 @@ pub struct NetworkSpec {
     pub relayer_count: u16,
     pub gateway_count: u16,
     pub attestation_threshold: u8,
+    /// Of the genesis. With version 1, the programs of earlier releases can read the registry.
+    pub protocol_version: ProtocolVersion,
     pub settings: RoleSettings,
     pub object_store: Option<ObjectStoreSpec>,
     /// One for each checker and chain. `None` generates them.
@@ -119,6 +121,7 @@ impl NetworkSpec {
             relayer_count: compute_pool_size(CHAINS_PER_RELAYER).min(MAX_TRAFFIC_POOL_SIZE),
             gateway_count: compute_pool_size(CHAINS_PER_GATEWAY).min(MAX_TRAFFIC_POOL_SIZE),
             attestation_threshold: 1,
+            protocol_version: ProtocolVersion::LATEST,
             settings: RoleSettings::default(),
             object_store: None,
             signing_keys: None,

@@ -20,13 +20,23 @@ pub(crate) fn measure_withdrawal(request: &proto::WithdrawRequest) -> usize {
 }
 
 pub(crate) fn measure_operation(request: &proto::Operation) -> usize {
-    measure_withdrawal(&request.withdraw)
+    measure_withdrawal(&request.withdraw) + measure_record_changes(request)
 }
 
 pub(crate) fn measure_operations(request: &proto::SubmitBatchRequest) -> usize {
     // A refused operation stays decoded while the others wait, so all of its outputs count.
     let operations = request.operations.iter().take(MAX_REQUEST_OPERATIONS);
-    operations.map(|item| BATCH_ITEM_BYTES + item.withdraw.outputs.len() * OUTPUT_BYTES).sum()
+    operations
+        .map(|item| {
+            BATCH_ITEM_BYTES
+                + item.withdraw.outputs.len() * OUTPUT_BYTES
+                + measure_record_changes(item)
+        })
+        .sum()
+}
+
+fn measure_record_changes(request: &proto::Operation) -> usize {
+    request.set_records.changes.len() * OUTPUT_BYTES
 }
 
 pub(crate) fn measure_claims(request: &proto::ClaimBatchRequest) -> usize {

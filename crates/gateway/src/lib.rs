@@ -47,6 +47,7 @@ mod survey;
 mod tls;
 mod transfer_page;
 mod unclaimed;
+mod wallet_records;
 
 use std::io;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_api::field::refuse_field;
-use buttonwood_api::{NetworkHealth, proto};
+use buttonwood_api::{NetworkHealth, check_protocol_version, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ClientId;
@@ -76,7 +76,7 @@ impl Gateway {
     pub async fn get_network_info(
         &self,
         _: ClientId,
-        _: proto::GetNetworkInfoRequest,
+        request: proto::GetNetworkInfoRequest,
     ) -> CallResult<proto::GetNetworkInfoResponse> {
         let backend = &self.backend;
         let fetch_status = async { backend.fetch_checkpoint_status().await };
@@ -85,6 +85,11 @@ impl Gateway {
             timeout(INFO_FETCH_TIMEOUT, backend.fetch_registry()),
         );
         let registry = backend.get_registry();
+        // A caller without a version may need only the network id and the time, to sign.
+        if request.protocol_version.is_some() {
+            let required = registry.get_protocol_version();
+            check_protocol_version(request.protocol_version, required, "the registry")?;
+        }
         // Clients take the checkpoint's time as the current time.
         let status = status.ok().and_then(Result::ok);
         let status =

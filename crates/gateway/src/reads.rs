@@ -5,13 +5,14 @@ use buttonwood_api::field::{
     parse_optional_height, parse_text, refuse_field,
 };
 use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
-use buttonwood_api::proto;
+use buttonwood_api::{check_protocol_version, proto};
+use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{
     ClientId, GetBalances, GetCertificate, GetGenesisChunk, GetReplicaStatus, MAX_BATCH_WALLETS,
     ReadEpochs,
 };
 use buttonwood_messages::listing::ListBalances;
-use buttonwood_protocol::{Amount, REPLICA_COUNT, TokenId};
+use buttonwood_protocol::{Amount, ChainId, ProtocolVersion, REPLICA_COUNT, TokenId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -88,6 +89,15 @@ impl Gateway {
         })
     }
 
+    fn check_epoch_reader(&self, chain: ChainId, version: Option<u32>) -> Result<(), ApiError> {
+        match self.backend.get_registry().is_chain_upgraded(chain) {
+            true => {
+                check_protocol_version(version, ProtocolVersion::V2, format_args!("chain {chain}"))
+            }
+            false => Ok(()),
+        }
+    }
+
     pub async fn get_witness(
         &self,
         client: ClientId,
@@ -97,6 +107,7 @@ impl Gateway {
         let call =
             ReadEpochs { from_height: parse_height("height", request.height)?, max_count: 1 };
         let epochs = self.call_chain(client, chain, BULK_READ_ITEMS, call).await?;
+        self.check_epoch_reader(chain, request.protocol_version)?;
         let epoch = epochs.first().ok_or_else(|| refuse_reply(chain))?;
         Ok(proto::GetWitnessResponse {
             encoded_witness: encode_field(&epoch.record.witness),
@@ -115,6 +126,7 @@ impl Gateway {
         let max_count = parse_max_count("max_count", request.max_count, u32::MAX)?;
         let call = ReadEpochs { from_height, max_count };
         let epochs = self.call_chain(client, chain, BULK_READ_ITEMS, call).await?;
+        self.check_epoch_reader(chain, request.protocol_version)?;
         let epochs = epochs.iter().map(|epoch| proto::Epoch {
             encoded: encode_field(epoch),
             certificate: proto::Certificate::from(&epoch.certificate).into(),

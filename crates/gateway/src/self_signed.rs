@@ -69,7 +69,7 @@ impl Gateway {
     pub async fn get_tls_certificate(
         &self,
         _: ClientId,
-        _: proto::GetTlsCertificateRequest,
+        request: proto::GetTlsCertificateRequest,
     ) -> CallResult<proto::GetTlsCertificateResponse> {
         let (certificate, directory) = self.tls_certificate.get().ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, "this server has no self-signed certificate")
@@ -80,6 +80,8 @@ impl Gateway {
             certificate.record = known;
         }
         let (genesis, registry) = (self.backend.load_genesis().await?, self.backend.get_registry());
+        let required = registry.get_protocol_version();
+        buttonwood_api::check_protocol_version(request.protocol_version, required, "the registry")?;
         let network = proto::GetNetworkInfoResponse::new(&genesis, &registry, None, Vec::new());
         Ok(proto::GetTlsCertificateResponse {
             encoded_certificate: encode_field(&certificate),

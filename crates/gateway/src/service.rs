@@ -56,12 +56,25 @@ pub(crate) fn build_rpc_service(gateway: Arc<Gateway>) -> RpcService {
         }))
 }
 
-/// No valid string of a request holds a bracket, so counting them needs no parser.
+/// Counts the opening brackets outside strings, because a reference may hold any.
+fn count_json_containers(json: &[u8]) -> usize {
+    let (mut count, mut is_in_string, mut bytes) = (0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' if is_in_string => _ = bytes.next(),
+            b'{' | b'[' if !is_in_string => count += 1,
+            _ => {}
+        }
+    }
+    count
+}
+
 fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
     if payload.format() != CodecFormat::Json {
         return Ok(());
     }
-    let count = payload.bytes().iter().filter(|byte| matches!(byte, b'{' | b'[')).count();
+    let count = count_json_containers(payload.bytes());
     check_length("JSON objects and arrays", count, MAX_JSON_CONTAINERS)
         .map_err(|error| to_connect_error(error.into()))
 }
@@ -153,6 +166,7 @@ impl proto::Buttonwood for ApiService {
             = prove_credits, measure_positions;
         get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances, measure_wallets;
         list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
+        get_records(GetRecordsRequest) -> GetRecordsResponse = get_records;
         get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;
         get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;
         read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;
@@ -204,5 +218,15 @@ impl proto::Buttonwood for ApiService {
         let deadlines = Deadlines::new(request.timeout_ms, context.time_remaining());
         let responses = self.0.clone().wait_for_credits(client, request, deadlines);
         Ok(Response::stream(responses.map_err(to_connect_error)?.map(Ok)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn brackets_in_strings_are_no_containers() {
+        assert_eq!(count_json_containers(br#"{"a":["{[\"{","\\",{}],"b":"["}"#), 3);
     }
 }

@@ -12,7 +12,7 @@ use buttonwood_protocol::{
     Action, Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
     EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
     PolicyUpdate, Position, RegistryVersion, SignedOperation, TokenId, TransferId, TransferKind,
-    VersionedPolicy,
+    VersionedPolicy, WalletRecord,
 };
 use bytes::Bytes;
 
@@ -31,6 +31,7 @@ use crate::packed::{PackedResults, SubmitPacked};
 use crate::recovery::GetStartVersion;
 use crate::reply_limits::read_list;
 use crate::statement::{GetStatement, ListStatementEntries, StatementProgress};
+use crate::wallet_records::{GetRecords, MAX_READ_RECORDS};
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitPacked`]. A chain executes them in order, in batches.
@@ -114,6 +115,8 @@ define_calls! {
         Vec<PackedResults>,
     GetStatement -> StatementProgress,
     ListStatementEntries -> CursorPage<HistoryEntry, EntryId>,
+    GetRecords -> #[borsh(deserialize_with = "read_list::<MAX_READ_RECORDS, _, _>")]
+        Vec<Option<WalletRecord>>,
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The

@@ -18,6 +18,7 @@ mod reply_limits;
 mod services;
 mod shared_certificates;
 pub mod statement;
+pub mod wallet_records;
 
 pub use call::Call;
 pub use error::{ApiError, ErrorCode, check_length};

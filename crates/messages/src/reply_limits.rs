@@ -68,6 +68,7 @@ impl ChainRequest {
             | Self::GetPendingClaim(_)
             | Self::GetStartVersion(_)
             | Self::FindGapStart(_)
+            | Self::GetRecords(_)
             | Self::GetReplicaStatus(_) => 0,
             _ => MAX_LIST_BYTES,
         };

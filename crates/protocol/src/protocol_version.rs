@@ -13,7 +13,7 @@ pub enum ProtocolVersion {
 impl ProtocolVersion {
     pub const LATEST: Self = Self::V2;
 
-    pub fn to_number(self) -> u8 {
+    pub const fn to_number(self) -> u8 {
         self as u8 + 1
     }
 }

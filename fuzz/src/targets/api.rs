@@ -64,7 +64,7 @@ macro_rules! define_decoders {
     };
 }
 
-// A `SubmitBatchRequest` holds the requests of all four operations. The `receipts` target covers
+// A `SubmitBatchRequest` holds the requests of all five operations. The `receipts` target covers
 // the encoded fields of the plain responses.
 define_decoders! {
     converted: SubmitBatchRequest, ClaimBatchRequest, GetBalancesRequest, GetTransferStatusRequest,
@@ -77,7 +77,7 @@ define_decoders! {
         GetClaimProofResponse, ClaimBatchResponse, IsClaimedResponse, GetBalancesResponse,
         GetCertificateResponse, GetWitnessResponse, ReadEpochsResponse, GetChainGenesisResponse,
         SubscribeResponse, WaitForSettlementRequest, WaitForSettlementResponse,
-        WaitForCreditsRequest, WaitForCreditsResponse
+        WaitForCreditsRequest, WaitForCreditsResponse, GetRecordsRequest, GetRecordsResponse
 }
 
 impl ApiMessage for proto::SubmitBatchRequest {

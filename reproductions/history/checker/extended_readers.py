@@ -116,7 +116,7 @@ class ExtendedReaders(Readers):
         chain, gateway = self._choose_account()["chain"], self.client.choose_gateway()
         latest_height = max(1, self.next_heights.get(("SubscribeCredits", chain), 1) - 1)
         for height in (self._choose_height(chain), latest_height):
-            await self.client.call(gateway, "GetWitness", {"chain": chain, "height": height})
+            await self.client.call(gateway, "GetWitness", {"chain": chain, "height": height, "protocolVersion": 2})
 
     async def _find_wallet(self) -> None:
         addresses = self.workload.new_addresses

@@ -233,7 +233,7 @@ class Runner:
             height = 1
             while height <= int(latest["certificate"]["header"]["height"]):
                 call = await self.client.call_until_final(
-                    "ReadEpochs", {"chain": chain, "fromHeight": height}, is_final=True
+                    "ReadEpochs", {"chain": chain, "fromHeight": height, "protocolVersion": 2}, is_final=True
                 )
                 if call.response is None:
                     raise ClusterError(f"{call} failed: {call.error}")

@@ -40,7 +40,9 @@ import {
   type ChainGenesis,
   type Exit,
   exitCoder,
+  type RecordGuard,
   type SignedOperation,
+  type WalletRecord,
 } from "./protocol/schema.js";
 import {
   checkBigint,
@@ -48,6 +50,7 @@ import {
   normalizeAddress,
   normalizeToken,
   parseHex,
+  PROTOCOL_VERSION,
 } from "./protocol/values.js";
 import { SigningTimes } from "./signing-times.js";
 import { type TransferQuery, type TransferStatus, verifyTransferStatus } from "./status.js";
@@ -81,6 +84,8 @@ export interface SignOptions extends CallOptions {
   transferId?: string | undefined;
   /** How long the operation may execute, in checkpoint time. Default: 300,000. */
   lifetimeMs?: number | undefined;
+  /** A payment then executes only while the sender's record at `key` has `runId`. */
+  guard?: RecordGuard | undefined;
 }
 
 export interface ExitId {
@@ -117,11 +122,13 @@ export class Client {
     const caller = new Caller(options, hex.encode(parseHex("networkId", networkId, 32)));
     return caller.call(async (service, signal) => {
       const requestedAt = readLocalTime();
-      const info = await service.getNetworkInfo({}, { signal }).catch((error: unknown) => {
-        // Connect wraps what `options.fetch` throws for another network's certificate.
-        const cause = error instanceof Error ? error.cause : undefined;
-        throw cause instanceof ButtonwoodError && cause.code === "WRONG_NETWORK" ? cause : error;
-      });
+      const info = await service
+        .getNetworkInfo({ protocolVersion: PROTOCOL_VERSION }, { signal })
+        .catch((error: unknown) => {
+          // Connect wraps what `options.fetch` throws for another network's certificate.
+          const cause = error instanceof Error ? error.cause : undefined;
+          throw cause instanceof ButtonwoodError && cause.code === "WRONG_NETWORK" ? cause : error;
+        });
       const verifier = new Verifier(new Registry(networkId, info.encodedGenesis));
       verifier.acceptNetworkInfo(info, requestedAt);
       fetch?.followRegistry?.(verifier.registry);
@@ -171,6 +178,7 @@ export class Client {
     options = {
       transferId: options.transferId,
       lifetimeMs: options.lifetimeMs,
+      guard: options.guard && { ...options.guard },
       signal: options.signal,
     };
     const { transferId = generateTransferId(), lifetimeMs = DEFAULT_LIFETIME_MS } = options;
@@ -198,7 +206,13 @@ export class Client {
       lifetimeMs >= DEFAULT_LIFETIME_MS ? this.#verifier.getCheckpointTimeMs() : undefined;
     const requestedMs = (checkpointTimeMs ?? timeMs) + BigInt(lifetimeMs);
     const validUntilMs = this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
-    const operation = { chain, transferId, validUntilMs, action };
+    const operation = {
+      chain,
+      transferId,
+      validUntilMs,
+      action,
+      ...(options.guard && { guard: options.guard }),
+    };
     return signOperation(this.registry.networkId, wallet, operation);
   }
 
@@ -299,6 +313,21 @@ export class Client {
       );
     }
     return results;
+  }
+
+  /** Reads up to 16 records of `wallet`, all in the latest committed epoch. No proof covers them. */
+  getRecords(
+    chain: number,
+    wallet: string,
+    keys: string[],
+    options?: CallOptions,
+  ): Promise<(WalletRecord | undefined)[]> {
+    const request = { chain, wallet, keys: [...keys] };
+    return this.#caller.call(async (service, signal) => {
+      const { results } = await service.getRecords(request, { signal });
+      checkProof(results.length === request.keys.length, "expected one result for each key");
+      return results.map(({ record }) => record && { runId: record.runId, value: record.value });
+    }, options);
   }
 
   async getTransferStatus(query: TransferQuery, options?: CallOptions): Promise<TransferStatus> {

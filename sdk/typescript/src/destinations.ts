@@ -4,7 +4,7 @@ import type { Caller, CallOptions } from "./caller.js";
 import { ButtonwoodError, createUnavailableError, requireSdkError } from "./error.js";
 import type { ClaimPolicyResponse } from "./proto.js";
 import type { Action } from "./protocol/schema.js";
-import { normalizeToken } from "./protocol/values.js";
+import { normalizeToken, PROTOCOL_VERSION } from "./protocol/values.js";
 import { readLocalTime, type Verifier } from "./verifier.js";
 
 /** How long a policy that was read may accept outputs. Only a new read refuses one. */
@@ -84,7 +84,7 @@ export class DestinationChecker {
   fetchLatestRegistry(options: CallOptions): Promise<void> {
     return this.#caller.call(async (service, signal) => {
       const requestedAt = readLocalTime();
-      const info = await service.getNetworkInfo({}, { signal });
+      const info = await service.getNetworkInfo({ protocolVersion: PROTOCOL_VERSION }, { signal });
       this.#verifier.acceptNetworkInfo(info, requestedAt);
       if (info.encodedCheckpoint.length > 0) return;
       throw createUnavailableError("cannot ask the aggregator for the latest registry");

@@ -40,8 +40,10 @@ export type {
   Operation,
   Output,
   Payment,
+  RecordGuard,
   SignedOperation,
   TokenListing,
+  WalletRecord,
 } from "./protocol/schema.js";
 export { type ClaimMode, normalizeAddress } from "./protocol/values.js";
 export type { Statement, StatementBalance, StatementLine, StatementQuery } from "./statement.js";

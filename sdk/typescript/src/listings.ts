@@ -5,6 +5,7 @@ import { readAmount } from "./amount.js";
 import type { Caller, CallOptions, Service } from "./caller.js";
 import { ButtonwoodError, checkProof, createUnavailableError } from "./error.js";
 import * as proto from "./proto.js";
+import type { OptionalReference } from "./protocol/reference.js";
 
 export type HistoryQuery = MessageInitShape<typeof proto.ListHistoryRequestSchema>;
 export type BalanceQuery = MessageInitShape<typeof proto.ListBalancesRequestSchema>;
@@ -20,7 +21,7 @@ export interface TokenBalance {
   height: bigint;
 }
 
-export interface UnclaimedTransfer {
+export interface UnclaimedTransfer extends OptionalReference {
   source: number;
   position: bigint;
   destination: number;
@@ -124,7 +125,8 @@ export function createUnclaimedFetcher(query: UnclaimedQuery): FetchPage<Unclaim
         "an exit lacks its source, position or destination",
       );
       const payment = { sender, recipient, token, amount: readAmount(exit.amount), transferId };
-      return { source, position, destination, ...payment, waitingFor };
+      const reference = exit.reference ? { reference: exit.reference } : {};
+      return { source, position, destination, ...payment, ...reference, waitingFor };
     });
     return { ...response, items };
   };

@@ -8,6 +8,7 @@ import { checkProof, createUnavailableError, describeError } from "./error.js";
 import type { GetTlsCertificateResponse } from "./proto.js";
 import { Registry } from "./protocol/registry.js";
 import { verifyTlsCertificate } from "./protocol/tls-certificate.js";
+import { PROTOCOL_VERSION } from "./protocol/values.js";
 
 const CERTIFICATE_TIMEOUT_MS = 10_000;
 
@@ -36,7 +37,10 @@ async function fetchUnverifiedCertificate(url: URL): Promise<GetTlsCertificateRe
   const unverified = new Agent({ connect: { rejectUnauthorized: false } });
   try {
     const service = createService(url.origin, bindDispatcher(unverified));
-    return await service.getTlsCertificate({}, { timeoutMs: CERTIFICATE_TIMEOUT_MS });
+    return await service.getTlsCertificate(
+      { protocolVersion: PROTOCOL_VERSION },
+      { timeoutMs: CERTIFICATE_TIMEOUT_MS },
+    );
   } catch (error) {
     // Connect would pass its own error on as the answer to the caller's request, and anyone on the
     // path can forge that error.

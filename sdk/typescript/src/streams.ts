@@ -21,7 +21,8 @@ import {
   type EpochHeader,
   type SignedOperation,
 } from "./protocol/schema.js";
-import { checkBigint, decodeValue, parseHex } from "./protocol/values.js";
+import type { OptionalReference } from "./protocol/reference.js";
+import { checkBigint, decodeValue, parseHex, PROTOCOL_VERSION } from "./protocol/values.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_GENESIS_BYTES = 2 ** 30;
@@ -47,7 +48,8 @@ export type Deposit = {
   recipient: string;
   token: string;
   amount: bigint;
-} & DepositOrigin;
+} & OptionalReference &
+  DepositOrigin;
 
 type DepositOrigin =
   | { kind: "genesis" }
@@ -242,9 +244,9 @@ export class EpochReader {
           operationLists = await this.#readOperations(headers.slice(index, endIndex), options);
         }
         const credits = transfers.map(({ source, position, payment }) => {
-          const { sender, recipient, token, amount, transferId } = payment;
+          const { sender, recipient, token, amount, transferId, reference } = payment;
           const origin = { kind: "credit", sender, transferId, source, position } as const;
-          return { ...origin, recipient, token, amount };
+          return { ...origin, recipient, token, amount, ...(reference && { reference }) };
         });
         const localDeposits = (operationLists.shift() ?? []).flatMap(listLocalDeposits);
         const epoch = numberDeposits(chain, certificate.header.height, [
@@ -259,7 +261,12 @@ export class EpochReader {
   /** Returns the verified operations of one or more of the first of the consecutive `headers`. */
   #readOperations(headers: EpochHeader[], options: SubscribeOptions): Promise<SignedOperation[][]> {
     const fromHeight = headers[0]?.height;
-    const request = { chain: options.chain, fromHeight, maxCount: headers.length };
+    const request = {
+      chain: options.chain,
+      fromHeight,
+      maxCount: headers.length,
+      protocolVersion: PROTOCOL_VERSION,
+    };
     return this.#caller.call(
       async (service, signal) => {
         const { epochs } = await service.readEpochs(request, { signal });
@@ -335,11 +342,12 @@ function checkConsecutive(
   }
 }
 
-type UnnumberedDeposit = Pick<Deposit, "recipient" | "token" | "amount"> & DepositOrigin;
+type UnnumberedDeposit = Pick<Deposit, "recipient" | "token" | "amount" | "reference"> &
+  DepositOrigin;
 
 function listLocalDeposits({ signer, operation }: SignedOperation): UnnumberedDeposit[] {
   const { chain, transferId, action } = operation;
-  if (action.kind === "withdraw") return [];
+  if (action.kind === "withdraw" || action.kind === "setRecords") return [];
   const origin = { sender: computeAddress(signer), transferId };
   if (action.kind === "transfer") return [{ ...action, ...origin }];
   const { index, amount } = action.operation;

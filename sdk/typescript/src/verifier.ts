@@ -8,7 +8,7 @@ import { Domain, hashHeader, hashLeaf } from "./protocol/hashes.js";
 import { computeRoot } from "./protocol/merkle.js";
 import type { Registry } from "./protocol/registry.js";
 import { type EpochHeader, headerCoder, signedCheckpointCoder } from "./protocol/schema.js";
-import { decodeValue } from "./protocol/values.js";
+import { decodeValue, PROTOCOL_VERSION } from "./protocol/values.js";
 
 /** Bounds the drift of the estimated checkpoint time. */
 const MAX_CLOCK_READING_AGE_MS = 60_000;
@@ -70,7 +70,7 @@ export class Verifier {
     if (!refresh) {
       const requestedAt = readLocalTime();
       refresh = service
-        .getNetworkInfo({}, { timeoutMs: ATTEMPT_TIMEOUT_MS })
+        .getNetworkInfo({ protocolVersion: PROTOCOL_VERSION }, { timeoutMs: ATTEMPT_TIMEOUT_MS })
         .then((info) => {
           this.acceptNetworkInfo(info, requestedAt);
         })

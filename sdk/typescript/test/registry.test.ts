@@ -27,6 +27,7 @@ const genesis = genesisCoder.encode({
   timeMs: 0n,
   operatorKey: oldOperator.publicKey,
   aggregatorKey: oldAggregator.publicKey,
+  protocolVersion: undefined,
   attestationThreshold: 1,
   checkerKeys: [ed25519.keygen().publicKey],
   chains: [],

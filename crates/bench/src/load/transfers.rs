@@ -1,13 +1,14 @@
 //! [`TransferTable`]: every transfer of a run with its signature, and how far each has come.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use buttonwood_protocol::{
-    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, PublicKey, Signature,
-    SignedOperation, TransferId, WalletKey,
+    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, PublicKey, Reference,
+    Signature, SignedOperation, TransferId, WalletKey,
 };
 use buttonwood_runtime::Host;
 use parking_lot::RwLock;
@@ -37,6 +38,7 @@ pub struct TransferTable {
     recorder: Arc<Recorder>,
     network: NetworkId,
     valid_until_ms: u64,
+    reference_bytes: Option<u8>,
     /// Of the shard's rows, in their order.
     signatures: Vec<(WalletKey, Signature)>,
     /// By row: an index into `signatures`, or beyond it for another shard's row.
@@ -53,6 +55,15 @@ pub struct TransferTable {
     rows_finished: Notify,
 }
 
+/// Returns `length` letters that differ between almost all transfers, and do not compress.
+fn build_reference(transfer: &Transfer, length: u8) -> Reference {
+    let hasher = foldhash::fast::FixedState::default();
+    let seed = (transfer.sender, transfer.recipient, transfer.amount);
+    let bytes = (0u8..).flat_map(|index| hasher.hash_one((seed, index)).to_le_bytes());
+    let text = Vec::from_iter(bytes.take(length.into()).map(|byte| b'A' + byte % 26));
+    Reference::from_bytes(&text).expect("the option's range bounds the length")
+}
+
 impl TransferTable {
     /// Signs the rows of `shard`, on all cores, and defines the rows in the history.
     pub fn new(
@@ -60,6 +71,7 @@ impl TransferTable {
         shard: Shard,
         wallets: Wallets,
         genesis: &Genesis,
+        reference_bytes: Option<u8>,
         recorder: Arc<Recorder>,
     ) -> Self {
         for rows in trace.transfers.chunks(ITEMS_PER_EVENT).filter(|_| shard.is_first()) {
@@ -72,6 +84,7 @@ impl TransferTable {
         let mut table = Self {
             network: genesis.compute_network_id(),
             valid_until_ms: genesis.time_ms + OPERATION_LIFETIME_MS,
+            reference_bytes,
             signatures: Vec::new(),
             signature_indexes: Vec::new(),
             flags: trace.transfers.iter().map(build_flags).collect(),
@@ -132,7 +145,7 @@ impl TransferTable {
             token: self.trace.get_token_id(transfer.token),
             amount: Amount(transfer.amount),
             claim_mode: transfer.get_claim_mode(),
-            reference: None,
+            reference: self.reference_bytes.map(|length| build_reference(transfer, length)),
         }
     }
 
@@ -365,7 +378,8 @@ mod tests {
         .unwrap();
         let shard = Shard::split_trace(&trace, 0, 1);
         let wallets = Wallets::derive(&trace);
-        let table = TransferTable::new(trace.clone(), shard, wallets, &genesis, recorder.into());
+        let table =
+            TransferTable::new(trace.clone(), shard, wallets, &genesis, None, recorder.into());
         let index = table.add_transfer(Transfer { claim_delay_ms: None, ..trace.transfers[0] });
         assert_eq!(index as usize, trace.transfers.len());
         (table, index)

@@ -11,6 +11,7 @@ use buttonwood_protocol::{Allocation, Amount, ChainId, NodeId, TokenId, TokenLis
 use rustix::process::Pid;
 use serde_json::{Value, json};
 
+use super::GenesisOptions;
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::key_file::{KeyFile, create_wallet_file};
 use crate::supervisor_lock::SupervisorLock;
@@ -90,16 +91,25 @@ impl Devnet {
         Failure::new(FailureClass::Local, "DEVNET_STOPPED", message)
     }
 
-    pub fn check_chain_count(&self, requested: Option<u32>) -> Result<(), Failure> {
-        let Some(requested) = requested.filter(|_| Deployment::exists(&self.root)) else {
-            return Ok(());
-        };
-        let existing = self.open()?.get_chain_count();
-        if existing == requested {
+    pub fn check_genesis(&self, requested: GenesisOptions) -> Result<(), Failure> {
+        let GenesisOptions { chains, protocol_version } = requested;
+        if (chains, protocol_version) == (None, None) || !Deployment::exists(&self.root) {
             return Ok(());
         }
+        let deployment = self.open()?;
+        let (count, version) =
+            (deployment.get_chain_count(), deployment.get_genesis().protocol_version);
+        let difference = match (chains, protocol_version) {
+            (Some(requested), _) if requested != count => {
+                format!("has {count} chains, not the {requested} of --chains")
+            }
+            (_, Some(requested)) if requested != version => format!(
+                "started with protocol version {version}, not the {requested} of --protocol-version"
+            ),
+            _ => return Ok(()),
+        };
         let message = format!(
-            "the devnet in {} has {existing} chains, not the {requested} of --chains; to replace it, \
+            "the devnet in {} {difference}; to replace it, \
              stop it and remove that directory, or choose another with --devnet",
             self.root.display()
         );
@@ -121,11 +131,11 @@ impl Devnet {
     /// The caller holds the lock.
     pub fn open_or_generate(
         &self,
-        chain_count: Option<u32>,
+        genesis: GenesisOptions,
         ports: &mut LoopbackPorts,
     ) -> Result<Deployment, Failure> {
         if Deployment::exists(&self.root) {
-            self.check_chain_count(chain_count)?;
+            self.check_genesis(genesis)?;
             return self.open();
         }
         Deployment::remove_incomplete(&self.root)?;
@@ -139,7 +149,7 @@ impl Devnet {
             }
             addresses.push(KeyFile::read(&path)?.get_address());
         }
-        let tokens = (0..chain_count.unwrap_or(DEFAULT_CHAIN_COUNT))
+        let tokens = (0..genesis.chains.unwrap_or(DEFAULT_CHAIN_COUNT))
             .map(|chain| TokenId { issuer: ChainId(chain), index: 0 });
         let chains = tokens.clone().map(|token| {
             let fund = |&wallet| Allocation { wallet, token, amount: WALLET_BALANCE };
@@ -148,6 +158,7 @@ impl Devnet {
         let mut spec = NetworkSpec::new(chains.collect());
         let read_store = |path| ObjectStoreSpec::read(path, spec.chains.len());
         spec.object_store = self.object_store_file.as_deref().map(read_store).transpose()?;
+        spec.protocol_version = genesis.protocol_version.unwrap_or(spec.protocol_version);
         spec.token_listings = Vec::from_iter(tokens.clone().map(|token| TokenListing {
             token,
             symbol: format!("DEV{}", token.issuer),

@@ -11,11 +11,11 @@ use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
-use super::Devnet;
+use super::{Devnet, GenesisOptions};
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::signals::StopSignals;
 
-pub async fn launch_supervisor(devnet: &Devnet, chain_count: Option<u32>) -> Result<(), Failure> {
+pub async fn launch_supervisor(devnet: &Devnet, genesis: GenesisOptions) -> Result<(), Failure> {
     let mut signals = StopSignals::install()?;
     devnet.create_root()?;
     let log_path = devnet.get_root().join("supervisor.log");
@@ -23,7 +23,8 @@ pub async fn launch_supervisor(devnet: &Devnet, chain_count: Option<u32>) -> Res
     let mut child = Command::new(std::env::current_exe().with_action("find this executable")?)
         .args(["devnet", "up", "--foreground", "--detach-when-ready", "--json", "--devnet"])
         .arg(devnet.get_root())
-        .args(chain_count.map(|count| format!("--chains={count}")))
+        .args(genesis.chains.map(|count| format!("--chains={count}")))
+        .args(genesis.protocol_version.map(|version| format!("--protocol-version={version}")))
         .args(
             devnet
                 .object_store_file

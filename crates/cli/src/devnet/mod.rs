@@ -9,8 +9,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use buttonwood_deployment::{Deployment, Operator, raise_open_file_limit};
-use buttonwood_protocol::NodeId;
-use clap::{Subcommand, value_parser};
+use buttonwood_protocol::{NodeId, ProtocolVersion};
+use clap::builder::TypedValueParser;
+use clap::{Args, Subcommand, value_parser};
 pub use directory::Devnet;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
@@ -24,13 +25,24 @@ const MAX_DEVNET_CHAINS: i64 = 5_000;
 const SUPERVISOR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_ROLE_REQUESTS: usize = 128;
 
+/// They apply to a new devnet. An existing one must match them.
+#[derive(Args, Clone, Copy, Default)]
+pub struct GenesisOptions {
+    /// The number of chains [default: 3, or as many as the devnet has]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_DEVNET_CHAINS))]
+    chains: Option<u32>,
+    /// With 1, clients of release 0.3.0 or earlier work, and references do not [default: 2]
+    #[arg(long, value_name = "VERSION")]
+    #[arg(value_parser = value_parser!(u8).try_map(ProtocolVersion::try_from))]
+    protocol_version: Option<ProtocolVersion>,
+}
+
 #[derive(Subcommand)]
 pub enum DevnetCommand {
     /// Create the network or start it again with its data, and return once it is ready
     Up {
-        /// The number of chains [default: 3, or as many as the devnet has]
-        #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_DEVNET_CHAINS))]
-        chains: Option<u32>,
+        #[command(flatten)]
+        genesis: GenesisOptions,
         /// For a new devnet: a file with a topology's `object_store` table, which also starts the archiver
         #[arg(long, value_name = "FILE")]
         object_store: Option<PathBuf>,
@@ -54,12 +66,12 @@ pub async fn run_command(
 ) -> Result<(), Failure> {
     let devnet = Devnet::new(root)?;
     let report = match command {
-        DevnetCommand::Up { chains, object_store, foreground: true, detach_when_ready } => {
+        DevnetCommand::Up { genesis, object_store, foreground: true, detach_when_ready } => {
             let devnet = devnet.with_object_store(object_store)?;
-            return supervisor::supervise(&devnet, chains, detach_when_ready, printer).await;
+            return supervisor::supervise(&devnet, genesis, detach_when_ready, printer).await;
         }
-        DevnetCommand::Up { chains, object_store, .. } => {
-            start_devnet(&devnet.with_object_store(object_store)?, chains).await?
+        DevnetCommand::Up { genesis, object_store, .. } => {
+            start_devnet(&devnet.with_object_store(object_store)?, genesis).await?
         }
         DevnetCommand::Status => get_status(&devnet).await?,
         DevnetCommand::Down => stop_devnet(&devnet).await?,
@@ -67,10 +79,10 @@ pub async fn run_command(
     printer.print_report(&report)
 }
 
-async fn start_devnet(devnet: &Devnet, chain_count: Option<u32>) -> Result<Value, Failure> {
-    devnet.check_chain_count(chain_count)?;
+async fn start_devnet(devnet: &Devnet, genesis: GenesisOptions) -> Result<Value, Failure> {
+    devnet.check_genesis(genesis)?;
     if !wait_for_supervisor(devnet).await? {
-        launcher::launch_supervisor(devnet, chain_count).await?;
+        launcher::launch_supervisor(devnet, genesis).await?;
     }
     devnet.describe(devnet.find_supervisor()?)
 }

@@ -12,7 +12,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::time::Instant;
 
-use super::Devnet;
+use super::{Devnet, GenesisOptions};
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::output::Printer;
 use crate::signals::StopSignals;
@@ -20,7 +20,7 @@ use crate::signals::StopSignals;
 /// With `is_launched`, standard input is the pipe from the launcher.
 pub async fn supervise(
     devnet: &Devnet,
-    chain_count: Option<u32>,
+    genesis: GenesisOptions,
     is_launched: bool,
     printer: Printer,
 ) -> Result<(), Failure> {
@@ -31,7 +31,7 @@ pub async fn supervise(
     devnet.get_lock().acquire()?;
     let start = async {
         let mut ports = LoopbackPorts::new(PortRange::Persistent);
-        let deployment = devnet.open_or_generate(chain_count, &mut ports)?;
+        let deployment = devnet.open_or_generate(genesis, &mut ports)?;
         let executable = std::env::current_exe().with_action("find this executable")?;
         ports.reserve_deployment(&deployment)?;
         let options = SupervisorOptions::new(NodeCommand::new(executable), devnet.get_root());

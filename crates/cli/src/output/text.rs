@@ -8,7 +8,8 @@ const MAX_TABLE_WIDTH: usize = 140;
 /// Returns the fields of a flat object as `name=value` pairs.
 pub fn render_pairs(object: &Value) -> String {
     let fields = object.as_object().into_iter().flatten();
-    Vec::from_iter(fields.map(|(name, value)| format!("{name}={}", render_scalar(value)))).join(" ")
+    Vec::from_iter(fields.map(|(name, value)| format!("{name}={}", render_named(name, value))))
+        .join(" ")
 }
 
 fn render_scalar(value: &Value) -> String {
@@ -17,6 +18,15 @@ fn render_scalar(value: &Value) -> String {
         Value::String(text) => text.replace(char::is_control, " "),
         Value::Null => "-".to_owned(),
         value => value.to_string(),
+    }
+}
+
+/// A reference is another user's text. Quotes keep it from imitating other fields, and escapes from
+/// hiding or reordering them.
+fn render_named(name: &str, value: &Value) -> String {
+    match value {
+        Value::String(text) if name == "reference" => format!("{text:?}"),
+        value => render_scalar(value),
     }
 }
 
@@ -42,7 +52,7 @@ pub fn render_lines(value: &Value) -> Vec<String> {
 fn render_field((name, value): (&String, &Value)) -> Vec<String> {
     match value {
         Value::Null => Vec::new(),
-        scalar if is_scalar(scalar) => vec![format!("{name}: {}", render_scalar(scalar))],
+        scalar if is_scalar(scalar) => vec![format!("{name}: {}", render_named(name, scalar))],
         nested => {
             let lines = render_lines(nested).into_iter().map(|line| format!("  {line}"));
             [format!("{name}:")].into_iter().chain(lines).collect()
@@ -58,7 +68,7 @@ fn render_table(items: &[Value]) -> Option<Vec<String>> {
     }
     let mut lines = vec![String::new(); 1 + rows.len()];
     for name in rows[0].keys().filter(|name| rows.iter().any(|row| !row[*name].is_null())) {
-        let cells = rows.iter().map(|row| render_scalar(&row[name]));
+        let cells = rows.iter().map(|row| render_named(name, &row[name]));
         let cells = Vec::from_iter([name.clone()].into_iter().chain(cells));
         let width = cells.iter().map(|cell| cell.chars().count()).max()?;
         for (line, cell) in lines.iter_mut().zip(cells) {
@@ -74,6 +84,15 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_reference_is_quoted_and_its_invisible_characters_are_escaped() {
+        let entry = json!({ "reference": "é\" amount=9\u{202e}" });
+        let expected = r#""é\" amount=9\u{202e}""#;
+        assert_eq!(render_pairs(&entry), format!("reference={expected}"));
+        assert_eq!(render_lines(&entry), [format!("reference: {expected}")]);
+        assert_eq!(render_lines(&json!([entry])), ["reference", expected]);
+    }
 
     #[test]
     fn text_form_has_tables_for_flat_lists_and_omits_nulls() {

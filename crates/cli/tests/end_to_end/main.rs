@@ -34,6 +34,7 @@ mod payouts;
 mod processes;
 mod public_port;
 mod read_floods;
+mod references;
 #[cfg(target_os = "linux")]
 mod replaced_hosts;
 #[cfg(target_os = "linux")]

@@ -87,6 +87,19 @@ impl RegistryAdmin {
         self.supersede_pending_update().await
     }
 
+    /// Raises those of `chains` that have protocol version 1 to version 2.
+    pub async fn upgrade_chains(&mut self, chains: &[ChainId]) -> Result<(), DeploymentError> {
+        chains.iter().try_for_each(|chain| self.get_chain(*chain).map(drop))?;
+        let mut chains = chains.to_vec();
+        chains.retain(|chain| !self.registry.is_chain_upgraded(*chain));
+        chains.sort_unstable();
+        chains.dedup();
+        if chains.is_empty() {
+            return self.supersede_pending_update().await;
+        }
+        self.submit_change(RegistryChange::UpgradeChains { chains }).await
+    }
+
     /// `None` keeps the chain's `burst_seconds`.
     pub async fn set_chain_quota(
         &mut self,

@@ -20,11 +20,15 @@ pub(super) fn check_genesis_keys(
         let current = registry.get_chain(first.first_header.chain).map(|record| record.quota);
         ![Some(first.quota), current].contains(&Some(chain.quota))
     });
+    let has_new_version = topology.protocol_version.is_some_and(|version| {
+        ![genesis.protocol_version, registry.get_protocol_version()].contains(&version)
+    });
     let thresholds = [genesis.attestation_threshold, registry.get_attestation_threshold()];
     let mut listings = spec.token_listings.iter();
     let edits = [
         ("chain_count", "admit-chain", spec.chains.len() != genesis.chains.len()),
         ("quota", "set-quota", has_new_quota),
+        ("protocol_version", "upgrade-chains", has_new_version),
         (
             "attestation_threshold",
             "set-threshold",

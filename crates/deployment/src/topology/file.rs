@@ -5,7 +5,9 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use buttonwood_protocol::limits::MAX_CHAINS;
-use buttonwood_protocol::{Address, Amount, ChainId, Quota, TokenId, TokenList, TokenListing};
+use buttonwood_protocol::{
+    Address, Amount, ChainId, ProtocolVersion, Quota, TokenId, TokenList, TokenListing,
+};
 use serde::Deserialize;
 use serde_with::{As, DisplayFromStr, MapPreventDuplicates, Same};
 use toml::{Table, Value};
@@ -36,6 +38,7 @@ struct TopologyFile {
     relayer_count: Option<NonZeroU16>,
     gateway_count: Option<NonZeroU16>,
     attestation_threshold: Option<u8>,
+    protocol_version: Option<u8>,
     #[serde(default)]
     settings: RoleSettings,
     object_store: Option<ObjectStoreTable>,
@@ -155,6 +158,10 @@ impl Topology {
         replace_if_set(&mut spec.relayer_count, file.relayer_count);
         replace_if_set(&mut spec.gateway_count, file.gateway_count);
         replace_if_set(&mut spec.attestation_threshold, file.attestation_threshold);
+        topology.protocol_version =
+            (file.protocol_version.map(ProtocolVersion::try_from).transpose())
+                .map_err(|error| refuse("protocol_version", error.to_string()))?;
+        replace_if_set(&mut topology.spec.protocol_version, topology.protocol_version);
         topology.locate_nodes().map_err(|cause| refuse("hosts", cause))?;
         let directory = path.parent().unwrap_or(Path::new(""));
         if let Some(address) = &file.controller_address {

@@ -8,7 +8,7 @@ mod placement;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use buttonwood_protocol::{NodeId, SecretKey};
+use buttonwood_protocol::{NodeId, ProtocolVersion, SecretKey};
 
 pub(crate) use self::host_spec::check_name;
 pub use self::host_spec::{HostAddresses, HostRole, HostSpec};
@@ -42,6 +42,8 @@ pub struct Topology {
     pub hosted_members: Vec<PathBuf>,
     /// Only the settings that the file names.
     pub(crate) named_settings: toml::Table,
+    /// Only if the file names it, because the default differs from that of earlier releases.
+    pub(crate) protocol_version: Option<ProtocolVersion>,
 }
 
 impl Topology {
@@ -69,6 +71,7 @@ impl Topology {
             token_authority_key: None,
             controller_address: None,
             hosted_members: Vec::new(),
+            protocol_version: None,
             named_settings: toml::Table::new(),
         }
     }

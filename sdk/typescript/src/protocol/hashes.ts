@@ -12,6 +12,8 @@ import {
   headerStateCoder,
   type Operation,
   operationContentCoder,
+  recordGuardCoder,
+  type SignedOperation,
   type WalletKey,
   walletKeyCoder,
 } from "./schema.js";
@@ -38,6 +40,7 @@ export const Domain = {
   ledgerOperation: 0x21,
   authorization: 0x22,
   ledgerAuthorizations: 0x23,
+  extendedAuthorization: 0x2b,
   tlsCertificate: 0x30,
 } as const;
 type Domain = (typeof Domain)[keyof typeof Domain];
@@ -86,9 +89,20 @@ export function buildStatement(domain: Domain, networkId: Uint8Array, encoded: U
   return concatBytes(STATEMENT_PREFIX, Uint8Array.of(domain), networkId, hash);
 }
 
+function encodeGuard({ guard }: Operation): Uint8Array {
+  return guard === undefined ? new Uint8Array() : encodeValue(recordGuardCoder, guard);
+}
+
+/** Returns the 64 bytes that stand for a signature and its guard in `authorizations_hash`. */
+export function computeCommittedSignature({ operation, signature }: SignedOperation): Uint8Array {
+  if (operation.guard === undefined) return signature;
+  const hash = hashParts(Domain.extendedAuthorization, encodeGuard(operation), signature);
+  return concatBytes(hash, new Uint8Array(hash.length));
+}
+
 export function buildAuthorization(networkId: Uint8Array, signer: WalletKey, operation: Operation) {
   const validUntilMs = encodeValue(U64LE, operation.validUntilMs);
-  const encoded = concatBytes(hashContent(signer, operation), validUntilMs);
+  const encoded = concatBytes(hashContent(signer, operation), validUntilMs, encodeGuard(operation));
   return buildStatement(Domain.authorization, networkId, encoded);
 }
 

@@ -3,7 +3,15 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { struct, U32LE, U64LE } from "micro-packed";
 import { checkProof } from "../error.js";
-import { computeAddress, Domain, hashContent, hashExit, hashLeaf, hashParts } from "./hashes.js";
+import {
+  computeAddress,
+  computeCommittedSignature,
+  Domain,
+  hashContent,
+  hashExit,
+  hashLeaf,
+  hashParts,
+} from "./hashes.js";
 import { computeRoot, computeRootFromProof } from "./merkle.js";
 import type { Registry } from "./registry.js";
 import {
@@ -97,6 +105,7 @@ function isReceiptFor(receipt: OperationReceipt, { signer, operation }: SignedOp
   return action.outputs.every((output, index) => {
     const exit = receipt.exits[index];
     if (exit?.destination !== output.destination) return false;
+    if (exit.payment.reference !== output.reference) return false;
     const expected = { ...output, sender, transferId };
     // Text that differs, such as in case, can still have the same encoding.
     return (
@@ -165,7 +174,10 @@ function computeLedgerHash(operations: SignedOperation[]): Uint8Array {
     hashLeaf(Domain.ledgerOperation, hashContent(signer, operation)),
   );
   const authorizations = authorizationsCoder.encode(
-    operations.map(({ operation: { validUntilMs }, signature }) => ({ validUntilMs, signature })),
+    operations.map((signed) => ({
+      validUntilMs: signed.operation.validUntilMs,
+      signature: computeCommittedSignature(signed),
+    })),
   );
   const authorizationsHash = hashParts(Domain.ledgerAuthorizations, authorizations);
   return hashLedger(operations.length, computeRoot(leaves), authorizationsHash);

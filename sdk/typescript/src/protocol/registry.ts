@@ -28,7 +28,14 @@ import {
   type SignedCheckpoint,
   type TokenListing,
 } from "./schema.js";
-import { checkBytes, decodeValue, encodeUntrusted, parseHex, SIGNATURE_BYTES } from "./values.js";
+import {
+  checkBytes,
+  decodeValue,
+  encodeUntrusted,
+  parseHex,
+  PROTOCOL_VERSION,
+  SIGNATURE_BYTES,
+} from "./values.js";
 
 const MAX_CACHED_SIGNATURES = 4096;
 
@@ -56,6 +63,9 @@ export class Registry {
   /** The pauses of each chain since it was last active. The second closes it. */
   readonly #pauseCounts = new Map<number, number>();
   readonly #externalChains = new Set<number>();
+  readonly #isGenesisUpgraded: boolean;
+  /** By an entry of the registry. */
+  readonly #upgradedChains = new Set<number>();
   readonly #tokens: Map<string, TokenListing>;
   readonly #verifiedSignatures = new Set<string>();
   /** The receipts of a batch share a few certificates. */
@@ -73,6 +83,12 @@ export class Registry {
     }
     this.encodedGenesis = Uint8Array.from(encodedGenesis);
     const genesis = decodeValue(genesisCoder, this.encodedGenesis);
+    const { protocolVersion } = genesis;
+    if (protocolVersion !== undefined && protocolVersion !== PROTOCOL_VERSION) {
+      const reason = `the genesis has protocol version ${protocolVersion}; upgrade this package`;
+      throw new ButtonwoodError("UPGRADE_REQUIRED", reason);
+    }
+    this.#isGenesisUpgraded = protocolVersion !== undefined;
     this.#operatorKey = genesis.operatorKey;
     this.#currentPeriod = { key: genesis.aggregatorKey, firstSequence: 1n, installedVersion: 0 };
     this.#chainGenesisHashes = genesis.chains.map((chain) => chain.firstHeader.ledgerHash);
@@ -131,6 +147,12 @@ export class Registry {
     return this.#externalChains.has(chain);
   }
 
+  /** Whether `chain` has protocol version 2. A reference needs that of both its chains. */
+  isChainUpgraded(chain: number): boolean {
+    const hasReplicas = chain < this.chainCount && !this.lacksReplicas(chain);
+    return this.#upgradedChains.has(chain) || (this.#isGenesisUpgraded && hasReplicas);
+  }
+
   /** Takes a symbol or a token id. Throws `UNKNOWN_TOKEN` if this version does not list it. */
   getTokenListing(name: string): TokenListing {
     const listing =
@@ -184,6 +206,9 @@ export class Registry {
     if (change.kind === "setChainActive") {
       const count = change.isActive ? 0 : 1 + (this.#pauseCounts.get(change.chain) ?? 0);
       this.#pauseCounts.set(change.chain, count);
+    }
+    if (change.kind === "upgradeChains") {
+      for (const chain of change.chains) this.#upgradedChains.add(chain);
     }
     if (change.kind === "listToken") this.#tokens.set(change.listing.token, change.listing);
   }

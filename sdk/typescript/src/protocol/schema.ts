@@ -1,15 +1,18 @@
 // The canonical encodings of docs/protocol.md, and the types that they decode to.
 
 import { bool, bytes, optional, string, U8, U16LE, U32LE, U64LE, U128LE } from "micro-packed";
+import { appendFlaggedFields, type OptionalReference, referenceCoder } from "./reference.js";
 import {
   addressCoder,
   amountCoder,
-  claimModeCoder,
   createEnumCoder,
+  createIdCoder,
   createListCoder,
   createStructCoder as struct,
+  createTaggedCoder,
   type Decoded,
   hashCoder,
+  mapCoder,
   proofCoder,
   publicKeyCoder,
   signatureCoder,
@@ -19,14 +22,15 @@ import {
 
 // Exits, headers and checkpoints
 
-export const paymentCoder = struct({
-  sender: addressCoder,
-  recipient: addressCoder,
-  token: tokenCoder,
-  amount: amountCoder,
-  transferId: transferIdCoder,
-  claimMode: claimModeCoder,
-});
+export const paymentCoder = appendFlaggedFields(
+  struct({
+    sender: addressCoder,
+    recipient: addressCoder,
+    token: tokenCoder,
+    amount: amountCoder,
+    transferId: transferIdCoder,
+  }),
+);
 export type Payment = Decoded<typeof paymentCoder>;
 
 export const exitCoder = struct({
@@ -102,6 +106,8 @@ export const genesisCoder = struct({
   timeMs: U64LE,
   operatorKey: publicKeyCoder,
   aggregatorKey: publicKeyCoder,
+  /** Absent for version 1. No attestation threshold is 0. */
+  protocolVersion: createTaggedCoder(0, U8),
   attestationThreshold: U8,
   checkerKeys: createListCoder(publicKeyCoder),
   chains: createListCoder(
@@ -130,6 +136,7 @@ const updateFields = {
     rotateOperatorKey: struct({ key: publicKeyCoder }),
     rotateCheckerKey: struct({ checker: U16LE, key: publicKeyCoder }),
     revertCheckpoints: struct({ key: publicKeyCoder, keyVersion: U32LE }),
+    upgradeChains: struct({ chains: createListCoder(U32LE) }),
   }),
 };
 const retirementFields = { checkpointCount: U64LE, checkpointsRoot: hashCoder };
@@ -144,13 +151,14 @@ export type RegistryEntry = Decoded<typeof registryEntryCoder>;
 
 // Wallet ledger
 
-const outputCoder = struct({
-  destination: U32LE,
-  recipient: addressCoder,
-  token: tokenCoder,
-  amount: amountCoder,
-  claimMode: claimModeCoder,
-});
+const outputCoder = appendFlaggedFields(
+  struct({
+    destination: U32LE,
+    recipient: addressCoder,
+    token: tokenCoder,
+    amount: amountCoder,
+  }),
+);
 export type Output = Decoded<typeof outputCoder>;
 
 const tokenOperationCoder = createEnumCoder({
@@ -158,12 +166,45 @@ const tokenOperationCoder = createEnumCoder({
   mint: struct({ index: U32LE, amount: amountCoder }),
 });
 
-const actionCoder = createEnumCoder({
+const recordKeyCoder = createIdCoder("key");
+const runIdCoder = createIdCoder("runId");
+const walletRecordCoder = struct({ runId: runIdCoder, value: bytes(U32LE) });
+export type WalletRecord = Decoded<typeof walletRecordCoder>;
+
+export const recordGuardCoder = struct({ key: recordKeyCoder, runId: runIdCoder });
+export type RecordGuard = Decoded<typeof recordGuardCoder>;
+
+const transferFields = { recipient: addressCoder, token: tokenCoder, amount: amountCoder };
+const actionVariantCoder = createEnumCoder({
   withdraw: struct({ outputs: createListCoder(outputCoder) }),
-  transfer: struct({ recipient: addressCoder, token: tokenCoder, amount: amountCoder }),
+  transfer: struct(transferFields),
   issue: struct({ recipient: addressCoder, operation: tokenOperationCoder }),
+  transferWithReference: struct({ ...transferFields, reference: referenceCoder }),
+  setRecords: struct({
+    heldToken: tokenCoder,
+    changes: createListCoder(
+      struct({
+        key: recordKeyCoder,
+        expected: optional(bool, walletRecordCoder),
+        record: walletRecordCoder,
+      }),
+    ),
+  }),
 });
-export type Action = Decoded<typeof actionCoder>;
+type ActionVariant = Decoded<typeof actionVariantCoder>;
+export type Action =
+  | Exclude<ActionVariant, { kind: "transfer" | "transferWithReference" }>
+  | (Extract<ActionVariant, { kind: "transfer" }> & OptionalReference);
+
+/** Both variants of a local transfer have the kind `transfer`. */
+const actionCoder = mapCoder<ActionVariant, Action>(
+  actionVariantCoder,
+  (action) => (action.kind === "transferWithReference" ? { ...action, kind: "transfer" } : action),
+  (action) =>
+    action.kind === "transfer" && action.reference !== undefined
+      ? { ...action, kind: "transferWithReference", reference: action.reference }
+      : action,
+);
 
 export const walletKeyCoder = createEnumCoder({ ed25519: struct({ key: publicKeyCoder }) });
 export type WalletKey = Decoded<typeof walletKeyCoder>;
@@ -175,13 +216,22 @@ export const operationContentCoder = struct({
   action: actionCoder,
 });
 
-const operationCoder = struct({
+const GUARD_TAG = 0xff;
+const operationFieldsCoder = struct({
   chain: U32LE,
   transferId: transferIdCoder,
   validUntilMs: U64LE,
+  guard: createTaggedCoder(GUARD_TAG, recordGuardCoder),
   action: actionCoder,
 });
-export type Operation = Decoded<typeof operationCoder>;
+type OperationFields = Decoded<typeof operationFieldsCoder>;
+export type Operation = Omit<OperationFields, "guard"> & { guard?: RecordGuard | undefined };
+
+const operationCoder = mapCoder<OperationFields, Operation>(
+  operationFieldsCoder,
+  ({ guard, ...fields }) => (guard ? { ...fields, guard } : fields),
+  (operation) => ({ guard: undefined, ...operation }),
+);
 
 export const signedOperationCoder = struct({
   signer: walletKeyCoder,

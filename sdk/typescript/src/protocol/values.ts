@@ -9,6 +9,8 @@ import { ButtonwoodError, checkProof, describeError } from "../error.js";
 const ADDRESS_PREFIX = "bw";
 const ADDRESS_BYTES = 20;
 export const HASH_BYTES = 32;
+/** The latest that this package can decode. */
+export const PROTOCOL_VERSION = 2;
 export const SIGNATURE_BYTES = 64;
 
 export type Coder<T> = packed.CoderType<T>;
@@ -53,7 +55,7 @@ export function createEnumCoder<Variants extends Record<string, unknown>>(
 }
 
 /** `format` runs after decoding, and `parse` before encoding. */
-function mapCoder<Wire, Value>(
+export function mapCoder<Wire, Value>(
   inner: Coder<Wire>,
   format: (wire: Wire) => Value,
   parse: (value: Value) => Wire,
@@ -63,6 +65,22 @@ function mapCoder<Wire, Value>(
       inner.encodeStream(writer, parse(value));
     },
     decodeStream: (reader) => format(inner.decodeStream(reader)),
+  });
+}
+
+/** A value that is present exactly if the next byte is `tag`, which what follows it never starts with. */
+export function createTaggedCoder<T>(tag: number, inner: Coder<T>): Coder<T | undefined> {
+  return packed.wrap({
+    encodeStream(writer, value) {
+      if (value === undefined) return;
+      writer.byte(tag);
+      inner.encodeStream(writer, value);
+    },
+    decodeStream(reader) {
+      if (reader.byte(true) !== tag) return undefined;
+      reader.byte();
+      return inner.decodeStream(reader);
+    },
   });
 }
 
@@ -109,20 +127,19 @@ export const signatureCoder: Coder<Uint8Array> = packed.bytes(SIGNATURE_BYTES);
 export const proofCoder = createListCoder(hashCoder);
 export const amountCoder = mapCoder(packed.U128LE, (amount) => amount, checkAmount);
 export const addressCoder = mapCoder(packed.bytes(ADDRESS_BYTES), formatAddress, parseAddress);
-export const transferIdCoder = mapCoder(
-  packed.bytes(16),
-  (bytes) => hex.encode(bytes),
-  (text) => parseHex("transferId", text, 16),
-);
+export function createIdCoder(name: string): Coder<string> {
+  return mapCoder(
+    packed.bytes(16),
+    (bytes) => hex.encode(bytes),
+    (text) => parseHex(name, text, 16),
+  );
+}
+export const transferIdCoder = createIdCoder("transferId");
 export const tokenCoder = mapCoder(
   packed.struct({ issuer: packed.U32LE, index: packed.U32LE }),
   ({ issuer, index }) => `${issuer}:${index}`,
   parseToken,
 );
-export const claimModeCoder = packed.map(packed.U8, {
-  automatic: 0,
-  manual: 1,
-}) as Coder<ClaimMode>;
 
 export function normalizeToken(text: string): string {
   return tokenCoder.decode(encodeValue(tokenCoder, text));

@@ -12,6 +12,7 @@ mod transfers;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::limits::MAX_REFERENCE_BYTES;
 use buttonwood_protocol::{CheckpointCache, REPLICA_COUNT};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
@@ -73,6 +74,9 @@ pub struct ClientOptions {
     /// Makes only these reads [default: all]
     #[arg(long, value_enum, value_delimiter = ',', requires = "reads_per_transfer")]
     pub read_types: Vec<ReadType>,
+    /// Gives every transfer a distinct reference of this many bytes.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_REFERENCE_BYTES as i64))]
+    pub reference_bytes: Option<u8>,
 }
 
 impl ClientOptions {

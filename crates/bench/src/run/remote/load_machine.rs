@@ -91,10 +91,11 @@ async fn replay_shard(
 
     progress.print_step(format_args!("signing shard {index} of {shard_count}"));
     let (network, shared_recorder) = (genesis.compute_network_id(), recorder.clone());
+    let reference_bytes = clients.reference_bytes;
     let table = spawn_blocking(move || {
         let shard = Shard::split_trace(&trace, index, shard_count);
         let wallets = Wallets::derive(&trace);
-        TransferTable::new(trace, shard, wallets, &genesis, shared_recorder)
+        TransferTable::new(trace, shard, wallets, &genesis, reference_bytes, shared_recorder)
     });
     let table = table.await?;
     // The cluster is ready after this barrier, every credit stream after the next, and the third

@@ -8,6 +8,7 @@ use buttonwood_protocol::ClaimMode::{Automatic, Manual};
 use buttonwood_protocol::*;
 use futures::future::join_all;
 
+use crate::harness::TOKEN;
 use crate::three_chains::{LARGEST_TOKEN, ThreeChains, build_output};
 
 pub struct History {
@@ -31,14 +32,29 @@ async fn run_workload(chains: &ThreeChains, source: u32) {
         TokenOperation::Mint { index, amount },
         TokenOperation::Mint { index, amount },
     ] {
-        let outputs = [(1, Manual), (1, Manual), (1, Manual), (2, Automatic), (2, Automatic)]
+        let mut outputs = [(1, Manual), (1, Manual), (1, Manual), (2, Automatic), (2, Automatic)]
             .map(|(offset, mode)| build_output((source + offset) % 3, wallet, 1 << 62, mode));
+        outputs.iter_mut().step_by(2).for_each(|output| output.reference = "é-7".parse().ok());
         let (issued, receipt) = tokio::join!(
             client.issue_token(alice, ChainId(source), generate_transfer_id(), wallet, operation),
             chains.withdraw(source, outputs.into())
         );
         issued.unwrap();
         receipts.push(receipt);
+    }
+    let (key, run_id) = (RecordKey([1; 16]), RecordRunId([2; 16]));
+    let record = WalletRecord { run_id, value: vec![3; 5] };
+    let changes = vec![RecordChange { key, expected: None, record }];
+    for (guard, action) in [
+        (None, Action::SetRecords { held_token: TOKEN, changes }),
+        (
+            Some(Box::new(RecordGuard { key, run_id })),
+            Action::new_transfer(wallet, TOKEN, amount, "INV 8".parse().ok()),
+        ),
+    ] {
+        let (chain, transfer_id) = (ChainId(source), generate_transfer_id());
+        let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, guard, action };
+        client.submit(alice.sign_operation(client.get_network_id(), operation)).await.unwrap();
     }
     for output_index in [2, 0, 1] {
         let claims = receipts.iter().map(|receipt| client.claim_output(receipt, output_index));

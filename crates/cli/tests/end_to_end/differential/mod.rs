@@ -23,7 +23,10 @@ const BYTE_MUTATION_COUNT: usize = 1_000;
 const FIELD_MUTATION_COUNT: usize = 3_000;
 const REGISTRY_MUTATION_COUNT: usize = 300;
 /// Parts of the errors that the mutations must cause, so that they are known to reach each rule.
-const EXPECTED_CAUSES: [&str; 24] = [
+const EXPECTED_CAUSES: [&str; 27] = [
+    "that its contents have",
+    "does not upgrade chain",
+    "already has protocol version 2",
     "malformed encoding",
     "is not known here yet",
     "does not list chain",
@@ -131,6 +134,30 @@ fn add_witness_cases(cases: &mut Cases, history: &History, random: &mut StdRng) 
     }
 }
 
+/// Checks the witnesses with references while a genesis of version 1 is upgraded chain by chain.
+fn add_upgrade_cases(cases: &mut Cases, history: &History) {
+    let genesis =
+        Genesis { protocol_version: ProtocolVersion::V1, ..history.origin.genesis.clone() };
+    cases.add_genesis(&encode(&genesis));
+    for chains in [&[][..], &[1, 0], &[0, 3], &[0], &[0, 1], &[1, 2]] {
+        let change =
+            RegistryChange::UpgradeChains { chains: chains.iter().copied().map(ChainId).collect() };
+        let (version, network) = (cases.get_next_version(), genesis.compute_network_id());
+        let update = RegistryUpdate::sign(version, change, network, &history.operator_key);
+        cases.add_entry(&encode(&RegistryEntry { update, retirement: None }));
+    }
+    let witnesses = history.epochs.iter().map(|epoch| &epoch.record.witness);
+    // The checkpoints of claims are signed for another network.
+    for witness in witnesses.filter(|it| it.version == 2 && it.input.claims.is_empty()) {
+        let is_valid = [0, 1, 2].map(|version| {
+            let mut witness = witness.clone();
+            witness.input.registry_version = RegistryVersion(version);
+            cases.add_witness(&encode(&witness)).is_some()
+        });
+        assert_eq!(is_valid, [false, false, true]);
+    }
+}
+
 fn add_registry_cases(cases: &mut Cases, history: &History, random: &mut StdRng) {
     let (genesis, operator_key) = (&history.origin.genesis, &history.operator_key);
     for _ in 0..REGISTRY_MUTATION_COUNT {
@@ -226,6 +253,7 @@ async fn the_python_checker_agrees_on_real_and_mutated_epochs() {
     cases.add_entry(&rotation);
     add_witness_cases(&mut cases, &history, &mut random);
     add_revert_cases(&mut cases, &history);
+    add_upgrade_cases(&mut cases, &history);
 
     let python = run_python_checker("verify-witnesses", &path, cases.text.as_bytes());
     cases.compare_verdicts(&python);
