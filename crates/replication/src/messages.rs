@@ -56,6 +56,7 @@ impl Service for ControlService {
     type Response = Reply;
     const MAX_REQUEST_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_SMALL_MESSAGE_BYTES;
+    const RUNS_HANDLERS_INLINE: bool = true;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         are_peers(client, server)

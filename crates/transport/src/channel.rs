@@ -15,24 +15,67 @@ use tokio_util::sync::PollSemaphore;
 use crate::connection::{Connection, ConnectionSettings, FrameHandler, compute_message_cost};
 use crate::frame::{Frame, FrameKind, encode_control_frame, encode_frame};
 use crate::send_queue::SendQueue;
-use crate::{Endpoint, Message, Service, TransferProgress, TransportError};
+use crate::{Endpoint, InlineChannel, Message, Service, TransferProgress, TransportError};
 
 /// Reading stops while this many bytes of messages wait for [`Receiver::receive`].
-const RECEIVE_QUEUE_BYTES: usize = 512 << 10;
+pub(crate) const RECEIVE_QUEUE_BYTES: usize = 512 << 10;
+
+pub(crate) struct ChannelSettings {
+    /// A zero `ping_interval` turns the keepalive off.
+    pub connection: ConnectionSettings,
+    pub max_sent_message_bytes: usize,
+}
+
+impl ChannelSettings {
+    fn for_client<S: Service>() -> Self {
+        let connection = ConnectionSettings {
+            max_received_message_bytes: S::MAX_RESPONSE_BYTES,
+            ping_interval: S::KEEPALIVE_INTERVAL.unwrap_or_default(),
+            ping_timeout: S::PING_TIMEOUT,
+        };
+        Self { connection, max_sent_message_bytes: S::MAX_REQUEST_BYTES }
+    }
+
+    fn for_server<S: Service>() -> Self {
+        let connection = ConnectionSettings {
+            max_received_message_bytes: S::MAX_REQUEST_BYTES,
+            // On an idle channel the client's pings come first, so only the client pings.
+            ping_interval: 2 * S::KEEPALIVE_INTERVAL.unwrap_or_default(),
+            ping_timeout: S::PING_TIMEOUT,
+        };
+        Self { connection, max_sent_message_bytes: S::MAX_RESPONSE_BYTES }
+    }
+
+    pub fn has_keepalive(&self) -> bool {
+        !self.connection.ping_interval.is_zero()
+    }
+}
 
 impl Endpoint {
     pub async fn open<S: Service>(
         &self,
         node: NodeId,
     ) -> Result<(Sender<S::Request>, Receiver<S::Response>), TransportError> {
-        let queue = Arc::new(SendQueue::new(node, S::SEND_QUEUE_BYTES));
-        let connection = self.connect(S::ID, queue).await?;
-        let settings = ConnectionSettings {
-            max_received_message_bytes: S::MAX_RESPONSE_BYTES,
-            ping_interval: S::KEEPALIVE_INTERVAL.unwrap_or_default(),
-            ping_timeout: S::PING_TIMEOUT,
-        };
-        Ok(start_channel(connection, settings, S::MAX_REQUEST_BYTES))
+        Ok(start_channel(
+            self.connect_channel::<S>(node).await?,
+            ChannelSettings::for_client::<S>(),
+        ))
+    }
+
+    /// [`Self::open`] for a caller that does the connection's IO in its own task.
+    pub async fn open_inline<S: Service>(
+        &self,
+        node: NodeId,
+    ) -> Result<InlineChannel<S::Request, S::Response>, TransportError> {
+        let connection = self.connect_channel::<S>(node).await?;
+        Ok(InlineChannel::new(connection, ChannelSettings::for_client::<S>()))
+    }
+
+    async fn connect_channel<S: Service>(
+        &self,
+        node: NodeId,
+    ) -> Result<Connection, TransportError> {
+        self.connect(S::ID, Arc::new(SendQueue::new(node, S::SEND_QUEUE_BYTES))).await
     }
 
     /// Accepts channels of `S` until the result is dropped.
@@ -50,35 +93,40 @@ pub struct Incoming<S> {
 impl<S: Service> Incoming<S> {
     /// Waits for the next channel. Cancelling the call loses none.
     pub async fn next(&mut self) -> (NodeRecord, Sender<S::Response>, Receiver<S::Request>) {
-        let Some(connection) = self.connections.recv().await else {
-            return std::future::pending().await;
-        };
+        let connection = self.take_connection().await;
         let peer = connection.peer.clone();
-        let settings = ConnectionSettings {
-            max_received_message_bytes: S::MAX_REQUEST_BYTES,
-            // On an idle channel the client's pings come first, so only the client pings.
-            ping_interval: 2 * S::KEEPALIVE_INTERVAL.unwrap_or_default(),
-            ping_timeout: S::PING_TIMEOUT,
-        };
-        let (sender, receiver) = start_channel(connection, settings, S::MAX_RESPONSE_BYTES);
+        let (sender, receiver) = start_channel(connection, ChannelSettings::for_server::<S>());
         (peer, sender, receiver)
+    }
+
+    /// [`Self::next`] for a caller that does the connection's IO in its own task.
+    pub async fn next_inline(&mut self) -> (NodeRecord, InlineChannel<S::Response, S::Request>) {
+        let connection = self.take_connection().await;
+        let peer = connection.peer.clone();
+        (peer, InlineChannel::new(connection, ChannelSettings::for_server::<S>()))
+    }
+
+    async fn take_connection(&mut self) -> Connection {
+        match self.connections.recv().await {
+            Some(connection) => connection,
+            None => std::future::pending().await,
+        }
     }
 }
 
-/// A zero `settings.ping_interval` turns the keepalive off.
 fn start_channel<Sent, Received: Message>(
     connection: Connection,
-    settings: ConnectionSettings,
-    max_message_bytes: usize,
+    settings: ChannelSettings,
 ) -> (Sender<Sent>, Receiver<Received>) {
     let channel = Arc::new(ChannelGuard { queue: connection.queue.clone() });
     let (message_sender, messages) = mpsc::unbounded_channel();
     let handler = ChannelHandler {
         messages: Some(message_sender),
         budget: PollSemaphore::new(Arc::new(Semaphore::new(RECEIVE_QUEUE_BYTES))),
-        has_keepalive: !settings.ping_interval.is_zero(),
+        has_keepalive: settings.has_keepalive(),
     };
-    tokio::spawn(connection.run(handler, settings));
+    let max_message_bytes = settings.max_sent_message_bytes;
+    tokio::spawn(connection.run(handler, settings.connection));
     let guard = Arc::new(SenderGuard { channel: channel.clone() });
     (Sender { guard, max_message_bytes, message: PhantomData }, Receiver { channel, messages })
 }

@@ -41,7 +41,6 @@ impl State {
         } else {
             self.frames.extend_from_slice(&frame);
         }
-        self.wake_task();
     }
 
     fn wake_task(&mut self) {
@@ -68,6 +67,19 @@ impl SendQueue {
     /// Moves `frame` into the queue. On an error, `frame` is unchanged.
     pub fn try_push(&self, frame: &mut Vec<u8>) -> Result<(), TransportError> {
         let mut state = self.state.lock();
+        self.append_unless_full(&mut state, frame).inspect(|()| state.wake_task())
+    }
+
+    /// [`Self::try_push`] for the connection's own task, which writes before it waits.
+    pub fn try_push_without_wakeup(&self, frame: &mut Vec<u8>) -> Result<(), TransportError> {
+        self.append_unless_full(&mut self.state.lock(), frame)
+    }
+
+    fn append_unless_full(
+        &self,
+        state: &mut State,
+        frame: &mut Vec<u8>,
+    ) -> Result<(), TransportError> {
         state.check_writable(self.peer)?;
         if state.unsent_bytes >= self.limit_bytes {
             let limit_bytes = self.limit_bytes;
@@ -93,6 +105,7 @@ impl SendQueue {
         let mut state = self.state.lock();
         if state.check_writable(self.peer).is_ok() {
             state.append_frame(frame);
+            state.wake_task();
         }
     }
 
@@ -107,8 +120,20 @@ impl SendQueue {
         state.error.clone().map_or(Ok(state.is_finished), Err)
     }
 
-    pub fn take_batch(&self) -> Vec<u8> {
-        std::mem::take(&mut self.state.lock().frames)
+    /// Wakes no task until the next [`Self::register_task`].
+    pub fn unregister_task(&self) -> Result<(), TransportError> {
+        let mut state = self.state.lock();
+        state.task = None;
+        state.error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Takes the queued frames, followed by `control_frame` unless the queue has finished.
+    pub fn take_batch(&self, control_frame: Option<Vec<u8>>) -> Vec<u8> {
+        let mut state = self.state.lock();
+        if let Some(frame) = control_frame.filter(|_| state.check_writable(self.peer).is_ok()) {
+            state.append_frame(frame);
+        }
+        std::mem::take(&mut state.frames)
     }
 
     /// Frees the capacity of taken bytes, and returns whether the queue stopped being full.

@@ -29,6 +29,11 @@ pub trait Service: 'static {
     /// 512 bytes, and its unsent responses on one connection.
     const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 
+    /// Whether an RPC server polls a connection's handlers in that connection's task, which saves each
+    /// request a task and two polls. They then share one thread and one turn, so it suits only a service
+    /// whose peers each have a few calls at a time, none of which computes for long.
+    const RUNS_HANDLERS_INLINE: bool = false;
+
     /// An RPC client pings after this much silence while a call is outstanding. The interval
     /// grows with the age of the newest call, so that a long poll needs few pings.
     const PING_INTERVAL: Duration = Duration::from_millis(150);

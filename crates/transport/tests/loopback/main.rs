@@ -4,6 +4,7 @@ mod channel;
 mod credentials;
 mod fencing;
 mod group;
+mod inline;
 mod rpc;
 mod series;
 
