@@ -15,7 +15,7 @@ pub(crate) struct NativeFileSystem;
 
 struct NativeFile {
     file: fs::File,
-    /// `O_DIRECT` needs aligned memory, so reads and writes go through an aligned copy.
+    /// `O_DIRECT` needs aligned memory, so reads and unaligned writes go through an aligned copy.
     is_direct: bool,
 }
 
@@ -44,7 +44,7 @@ impl File for NativeFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if !self.is_direct {
+        if !self.is_direct || bytes.as_ptr().addr().is_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) {
             return self.file.write_all_at(bytes, offset);
         }
         with_aligned_buffer(bytes.len(), |aligned| {

@@ -10,7 +10,11 @@ impl WriteRing {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    pub async fn write_durably(self, _: BorrowedFd<'_>, _: u64, _: &[u8]) -> io::Result<Self> {
+    pub fn select_file(&mut self, _: BorrowedFd<'_>) -> io::Result<()> {
+        match *self {}
+    }
+
+    pub async fn write_durably(self, _: u64, _: &[u8]) -> io::Result<Self> {
         match self {}
     }
 }

@@ -11,7 +11,13 @@ use tokio::io::unix::AsyncFd;
 
 use crate::DIRECT_IO_ALIGNMENT_BYTES;
 
-pub struct WriteRing(Box<AsyncFd<IoUring>>);
+/// A larger buffer is freed after its write.
+const MAX_REUSED_BUFFER_BYTES: usize = 4 * DIRECT_IO_ALIGNMENT_BYTES;
+
+pub struct WriteRing {
+    ring: Box<AsyncFd<IoUring>>,
+    buffer: Vec<u8>,
+}
 
 impl WriteRing {
     /// Fails where the kernel refuses io_uring. It needs a runtime with an IO driver.
@@ -27,23 +33,25 @@ impl WriteRing {
         // SAFETY: `ring` owns its descriptor, and nothing replaces `ring`.
         #[allow(unsafe_code)]
         let registered = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) };
-        Ok(Self(Box::new(registered?)))
+        Ok(Self { ring: Box::new(registered?), buffer: Vec::new() })
     }
 
-    /// Writes `bytes` at `offset` and makes them durable (`RWF_DSYNC`). The ring is returned only
-    /// after a success, so that no write is in flight when the next one starts.
-    pub async fn write_durably(
-        mut self,
-        file: BorrowedFd<'_>,
-        offset: u64,
-        bytes: &[u8],
-    ) -> io::Result<Self> {
+    /// Directs all later writes to `file`, which the ring keeps open.
+    pub fn select_file(&mut self, file: BorrowedFd<'_>) -> io::Result<()> {
         // A write can outlive a killed process, and keeps this lock meanwhile. See
         // `File::wait_for_orphaned_writes`.
         flock(file, FlockOperation::NonBlockingLockShared)?;
         // A worker would resolve a plain descriptor later, perhaps after a cancellation has closed it.
-        self.0.get_ref().submitter().register_files_update(0, &[file.as_raw_fd()])?;
-        let mut buffer = ManuallyDrop::new(vec![0; bytes.len() + DIRECT_IO_ALIGNMENT_BYTES]);
+        self.ring.get_ref().submitter().register_files_update(0, &[file.as_raw_fd()]).map(drop)
+    }
+
+    /// Writes `bytes` at `offset` of the selected file and makes them durable (`RWF_DSYNC`). The ring is
+    /// returned only after a success, so that no write is in flight when the next one starts.
+    pub async fn write_durably(mut self, offset: u64, bytes: &[u8]) -> io::Result<Self> {
+        let mut buffer = ManuallyDrop::new(std::mem::take(&mut self.buffer));
+        if buffer.len() < bytes.len() + DIRECT_IO_ALIGNMENT_BYTES {
+            *buffer = vec![0; bytes.len() + DIRECT_IO_ALIGNMENT_BYTES];
+        }
         let start = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT_BYTES);
         let aligned = &mut buffer[start..start + bytes.len()];
         aligned.copy_from_slice(bytes);
@@ -57,28 +65,31 @@ impl WriteRing {
                 .build()
                 // Otherwise this thread starts the write, and may wait for the file system's journal.
                 .flags(squeue::Flags::ASYNC);
-            // SAFETY: `buffer` is freed only after the last completion. An error or a cancellation
-            // leaks it. The ring has its own reference to `file`.
+            // SAFETY: `buffer` is freed or reused only after the last completion. An error or a cancellation
+            // leaks it. The ring has its own reference to the file.
             #[allow(unsafe_code)]
-            unsafe { self.0.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
-            self.0.get_mut().submit()?;
+            unsafe { self.ring.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
+            self.ring.get_mut().submit()?;
             written_bytes += self.wait_for_completion().await?;
         }
-        drop(ManuallyDrop::into_inner(buffer));
+        let buffer = ManuallyDrop::into_inner(buffer);
+        if buffer.len() <= MAX_REUSED_BUFFER_BYTES {
+            self.buffer = buffer;
+        }
         Ok(self)
     }
 
     /// Returns the number of bytes written.
     async fn wait_for_completion(&mut self) -> io::Result<usize> {
         loop {
-            let result = self.0.get_mut().completion().next().map(|entry| entry.result());
+            let result = self.ring.get_mut().completion().next().map(|entry| entry.result());
             match result {
                 Some(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Some(result) => {
                     return usize::try_from(result)
                         .map_err(|_| io::Error::from_raw_os_error(-result));
                 }
-                None => self.0.readable().await?.clear_ready(),
+                None => self.ring.readable().await?.clear_ready(),
             }
         }
     }

@@ -12,9 +12,10 @@ use buttonwood_runtime::WriteRing;
 #[tokio::test]
 async fn a_kernel_worker_starts_even_a_write_that_would_not_block() {
     // The log then uses a blocking thread.
-    let Ok(ring) = WriteRing::create() else { return };
+    let Ok(mut ring) = WriteRing::create() else { return };
     let (mut reader, writer) = std::io::pipe().unwrap();
-    let _ring = ring.write_durably(writer.as_fd(), 0, b"x").await.unwrap();
+    ring.select_file(writer.as_fd()).unwrap();
+    let _ring = ring.write_durably(0, b"x").await.unwrap();
     let mut bytes = [0];
     reader.read_exact(&mut bytes).unwrap();
     assert_eq!(&bytes, b"x");

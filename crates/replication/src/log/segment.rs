@@ -12,6 +12,13 @@ use super::record::{BatchTrailer, Record, decode_record, encode_padding, encode_
 const BLOCK_BYTES: u64 = DIRECT_IO_ALIGNMENT_BYTES as u64;
 const ZERO_FILL_BYTES: u64 = 256 << 10;
 
+/// Aligned, so that a direct write needs no copy, whose fresh pages would each cost a fault.
+#[repr(align(4096))]
+struct Zeros([u8; ZERO_FILL_BYTES as usize]);
+
+const _: () = assert!(align_of::<Zeros>() == DIRECT_IO_ALIGNMENT_BYTES);
+static ZEROS: Zeros = Zeros([0; _]);
+
 pub(super) struct Segment {
     pub sequence: u64,
     /// The length up to which a write does not extend the file.
@@ -86,9 +93,8 @@ impl Segment {
                 length = capacity_bytes.next_multiple_of(BLOCK_BYTES);
                 file.set_length(length)?;
             }
-            let zeros = vec![0; ZERO_FILL_BYTES as usize];
             while length < capacity_bytes {
-                file.write_at(length, &zeros)?;
+                file.write_at(length, &ZEROS.0)?;
                 length += ZERO_FILL_BYTES;
             }
             file.sync()?;
@@ -144,12 +150,21 @@ pub(super) struct Appender {
     salt: u64,
     /// As of the last append.
     status: FileStatus,
+    /// Whether the log's one ring has selected this segment's file.
+    is_selected_by_ring: bool,
 }
 
 impl Appender {
     pub fn new(segment: Segment, salt: u64) -> Self {
         let status = segment.status;
-        Self { segment: Arc::new(segment), length: 0, last_record_offset: 0, salt, status }
+        Self {
+            segment: Arc::new(segment),
+            length: 0,
+            last_record_offset: 0,
+            salt,
+            status,
+            is_selected_by_ring: false,
+        }
     }
 
     /// Appends `records` with one write and one sync, and returns their locations. Fails if the
@@ -191,7 +206,7 @@ impl Appender {
         file_system.write_file_atomically(path, &contents)?;
         let directory = path.parent().expect("a segment's path has a directory");
         self.segment = Arc::new(Segment::open(file_system, directory, *sequence)?);
-        self.status = self.segment.status;
+        (self.status, self.is_selected_by_ring) = (self.segment.status, false);
         locations.iter_mut().for_each(|location| location.segment = self.segment.clone());
         Ok(locations)
     }
@@ -209,20 +224,26 @@ impl Appender {
     /// its path's entries in memory, so checking the path does not wait for the disk.
     pub async fn append_through_ring(
         &mut self,
-        ring: WriteRing,
+        mut ring: WriteRing,
         file_system: &dyn FileSystem,
         records: &[Record],
     ) -> io::Result<(WriteRing, Vec<Location>)> {
         let (offset, buffer, locations) = self.encode_records(records);
-        let descriptor = self.segment.file.get_descriptor().ok_or(io::ErrorKind::Unsupported)?;
-        let ring = ring.write_durably(descriptor, offset, &buffer).await?;
+        if !self.is_selected_by_ring {
+            ring.select_file(
+                self.segment.file.get_descriptor().ok_or(io::ErrorKind::Unsupported)?,
+            )?;
+            self.is_selected_by_ring = true;
+        }
+        let ring = ring.write_durably(offset, &buffer).await?;
         self.status = self.segment.check_path(file_system)?;
         Ok((ring, locations))
     }
 
     /// Advances past `records`. Returns the offset and the whole blocks to write, and the locations.
     fn encode_records(&mut self, records: &[Record]) -> (u64, Vec<u8>, Vec<Location>) {
-        let (mut buffer, start_offset) = (Vec::new(), self.length);
+        let (mut buffer, start_offset) =
+            (Vec::with_capacity(DIRECT_IO_ALIGNMENT_BYTES), self.length);
         let mut locations = Vec::with_capacity(records.len());
         for record in records {
             encode_record(self.segment.sequence, record, &mut buffer);
