@@ -32,6 +32,8 @@ const MAX_LOADED_MAP_NODES: usize = 1 << 10;
 /// each again. So its limit grows by about one path for each item since the last flush, up to 40 MB.
 const BALANCE_NODES_PER_ITEM: usize = 16;
 const MAX_LOADED_BALANCE_NODES: usize = 1 << 18;
+/// About 100 operations, which take under a millisecond to apply.
+const MAX_SMALL_COMMAND_BYTES: usize = 16 << 10;
 const GENESIS_CHUNK_BYTES: usize = 2 << 20;
 /// The time to index, hash and encode one operation.
 pub(super) const OPERATION_COST: Duration = Duration::from_micros(3);
@@ -264,14 +266,11 @@ impl StateMachine for ChainMachine {
         }
     }
 
-    /// A small epoch reads little more of the tables than its execution, which has
-    /// just run on the same thread. See `journal/replica-cost.md`.
+    /// A small epoch reads few rows, of which nearly all are recent. See `journal/replica-cost.md`.
     fn can_apply_inline(&self, command: &[u8]) -> bool {
         !self.compactor.has_pending_block()
-            && self
-                .prepared_epochs
-                .upgrade()
-                .is_some_and(|epochs| epochs.is_next_and_small(command))
+            && command.len() <= MAX_SMALL_COMMAND_BYTES
+            && Command::borrow_rows(command).is_some()
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {

@@ -9,8 +9,6 @@ use parking_lot::Mutex;
 use super::rows::{DecodedEntry, RowEntry, encode_entry};
 use super::{Command, SealedEpoch};
 
-/// About 100 operations, which take under a millisecond to apply.
-const MAX_SMALL_COMMAND_BYTES: usize = 16 << 10;
 /// Up to this lag, an epoch's timestamp serves as its seal time, which saves a table row.
 const MAX_TIMESTAMP_LAG_MS: u64 = 100;
 
@@ -61,12 +59,6 @@ impl PreparedEpochs {
         let command = epoch.command.clone();
         self.0.lock().push_back(epoch);
         command
-    }
-
-    /// Returns whether `command` is the next proposal, and within [`MAX_SMALL_COMMAND_BYTES`].
-    pub(super) fn is_next_and_small(&self, command: &[u8]) -> bool {
-        command.len() <= MAX_SMALL_COMMAND_BYTES
-            && self.0.lock().front().is_some_and(|epoch| epoch.command == command)
     }
 
     pub(super) fn take_epoch(&self, command: &[u8]) -> Option<DecodedEntry> {

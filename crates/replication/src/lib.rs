@@ -7,6 +7,7 @@
 mod admin;
 mod append_stream;
 mod applier;
+mod apply_job;
 mod backup;
 mod checksummed_file;
 mod commit_batcher;
