@@ -20,7 +20,6 @@ pub(crate) struct FlushSchedule {
     earliest_at: Instant,
     /// A quarter of the interval before `earliest_at`.
     early_at: Instant,
-    pub is_expedited: bool,
 }
 
 impl FlushSchedule {
@@ -34,14 +33,12 @@ impl FlushSchedule {
             threshold_bytes: add_jitter(settings.flush_interval_bytes),
             earliest_at: Instant::now() + interval,
             early_at: Instant::now() + interval * 3 / 4,
-            is_expedited: false,
         }
     }
 
     pub fn is_due(&self, unflushed_bytes: u64) -> bool {
         let threshold_count = unflushed_bytes / self.threshold_bytes;
-        self.is_expedited
-            || threshold_count >= MAX_DEFERRED_THRESHOLDS
+        threshold_count >= MAX_DEFERRED_THRESHOLDS
             || threshold_count >= 1 && Instant::now() >= self.earliest_at
     }
 

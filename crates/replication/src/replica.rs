@@ -124,8 +124,7 @@ impl<M: StateMachine> Replica<M> {
         get_status(&self.handle.context)
     }
 
-    /// Makes a flush due after the next applied entry. It has no effect while entries are being applied,
-    /// so the caller repeats it until `flushed_index` advances.
+    /// Makes a flush due after the next applied entry.
     pub fn expedite_flush(&self) {
         self.handle.context.applier.expedite_flush();
     }
