@@ -139,8 +139,10 @@ impl ClaimBudget {
 
     /// A stopped source adds no entries, so the regular flush that measures its claims may be far off.
     pub fn needs_flush(&self) -> bool {
-        self.count_claims().saturating_sub(self.flushed_count)
-            > self.total_count / UNFLUSHED_DIVISOR
+        let unflushed_count = self.count_claims().saturating_sub(self.flushed_count);
+        let is_any_stopped = || self.used_counts.keys().any(|source| self.is_exceeded_by(*source));
+        unflushed_count > self.total_count / UNFLUSHED_DIVISOR
+            || unflushed_count > 0 && is_any_stopped()
     }
 
     fn count_claims(&self) -> u64 {
