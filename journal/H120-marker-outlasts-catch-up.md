@@ -1,6 +1,6 @@
 # H120: an aggregator replica counts as empty after it has caught up
 
-**Found by** the simulation, with `--recovery --seed 500261` at `e35e78a`. It was not tried on real processes. **Open.**
+**Found by** the simulation, with `--recovery --seed 500261` at `e35e78a`. It was not tried on real processes.
 
 **Symptom.** The aggregator halts with "two replicas of the aggregator were restored from a backup or lost their disks", and needs `accept-loss`. It has lost no entry: the second disk was lost
 after the first replica had caught up, which the promises allow.
@@ -17,12 +17,11 @@ If the process ends in that interval, the marker stays until the restart gate ha
 | 108.17 s | Replica 2 loses its disk |
 | 116.2 s | Replica 0 leads, counts two empty disks, and commits the halt |
 
-**No fix was built.**
+**Fix.** The status says `catching up` until the marker is gone. The role by which a replica votes and leads is separate, and is unchanged.
 
-| Option | Why not |
+| Other option | Why not |
 |---|---|
 | Use the answers from the catch-up, without the last question | The interval shrinks to two syncs, but stays. A peer that has lost its disk since its answer is no longer noticed. |
-| Report `catching up` until the marker is gone | This is the likely fix. But the role belongs to the replication crate, and in a new or restored group the markers are removed only after an election. It was found too late to separate the reported role from the voting one and test that. |
 | Make the simulation wait for the marker before the next disk loss | That would exclude a fault that the promises include |
 
-**Expected failure.** `known_issue_h120_the_aggregator_signs_on_after_a_second_disk_loss_just_after_the_catch_up`. Its control loses the second disk 5 s later, and passes.
+**Test.** `the_aggregator_signs_on_after_a_second_disk_loss_just_after_the_catch_up` was the expected failure. Its control loses the second disk 5 s later.

@@ -44,10 +44,16 @@ pub async fn start(
 ) -> Result<ChainHandle, ChainStartError> {
     let ChainConfig { directory, chain_keys, read_genesis, settings } = config;
     settings.validate().map_err(ChainStartError::Settings)?;
-    let id = check_genesis(&context, &read_genesis().map_err(ChainStartError::Genesis)?).await?;
+    let genesis = read_genesis().map_err(ChainStartError::Genesis)?;
+    let id = check_genesis(&context, &genesis).await?;
+    // The first load takes the checked copy, because a new bundle may have removed the file by then.
+    let checked_genesis = parking_lot::Mutex::new(Some(genesis));
     let load_machine = move |store: &mut Store| {
+        let genesis = checked_genesis.lock().take();
         ChainMachine::load(store).unwrap_or_else(|| {
-            ChainMachine::from_genesis(&read_genesis().expect("the genesis was just read"), store)
+            let genesis = genesis.map_or_else(|| read_genesis(), Ok);
+            let genesis = genesis.expect("a state without tables needs the chain's genesis");
+            ChainMachine::from_genesis(&genesis, store)
         })
     };
     let data_path = directory.get_path().to_owned();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -289,7 +290,9 @@ fn get_reported_role(context: &ReplicaContext) -> Role {
     let max_silence = context.settings.get_election_timeout() * MAX_SILENT_ELECTION_TIMEOUTS;
     let max_silence = context.peers.endpoint.get_host().stretch_interval(max_silence);
     let is_leader_silent = context.leader_contact.get_message_time().elapsed() > max_silence;
+    let is_disk_unconfirmed = context.is_disk_unconfirmed.load(Ordering::Relaxed);
     match context.role.borrow().clone() {
+        Role::Follower { .. } | Role::Leader { .. } if is_disk_unconfirmed => Role::CatchingUp,
         Role::Follower { .. } if is_leader_silent => Role::Follower { leader: None },
         role => role,
     }

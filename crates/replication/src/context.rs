@@ -81,6 +81,8 @@ pub(crate) struct ReplicaContext {
     pub redirects: Mutex<RedirectSeries>,
     /// Set by a follower's `ReportRedirects`, and cleared by the next check of the dependencies.
     pub has_unserved_callers: AtomicBool,
+    /// See [`Replica::set_disk_unconfirmed`](crate::Replica::set_disk_unconfirmed).
+    pub is_disk_unconfirmed: AtomicBool,
     gate: Mutex<Gate>,
     started_at: Instant,
 }
@@ -195,6 +197,7 @@ impl ReplicaContext {
             leader_contact: LeaderContact::new(),
             redirects: Mutex::default(),
             has_unserved_callers: AtomicBool::new(false),
+            is_disk_unconfirmed: AtomicBool::new(false),
             gate: Mutex::new(gate),
             started_at: Instant::now(),
         });

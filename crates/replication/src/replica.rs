@@ -120,6 +120,12 @@ impl<M: StateMachine> Replica<M> {
         report_redirect(&self.handle.context);
     }
 
+    /// While this is set, the status of a follower or leader says [`Role::CatchingUp`], so that the operator
+    /// replaces no other disk. [`Self::watch_role`] and voting are not affected.
+    pub fn set_disk_unconfirmed(&self, is_unconfirmed: bool) {
+        self.handle.context.is_disk_unconfirmed.store(is_unconfirmed, Ordering::Relaxed);
+    }
+
     pub fn get_status(&self) -> ReplicaStatus {
         get_status(&self.handle.context)
     }

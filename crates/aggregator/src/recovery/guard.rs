@@ -9,7 +9,7 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::AggregatorError;
 use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::{GroupId, NodeId, list_replicas};
-use buttonwood_replication::{NotLeader, Replica, ReplicaStatus, ReplicationError, Role};
+use buttonwood_replication::{NotLeader, Replica, ReplicationError, Role};
 use buttonwood_storage::DataDirectory;
 use buttonwood_transport::{Endpoint, RpcClient, Service, serve_rpc};
 use futures::stream::FuturesUnordered;
@@ -65,6 +65,7 @@ impl RestoreGuard {
         halt: watch::Receiver<Option<Halt>>,
     ) -> Result<Arc<Self>, ReplicationError> {
         let origin = determine_origin(&directory, replica.get_status().last_log_index.is_none())?;
+        replica.set_disk_unconfirmed(origin != DiskOrigin::Intact);
         let peers =
             list_replicas(GroupId::Aggregator).filter(|peer| *peer != endpoint.get_node_id());
         let guard = Arc::new(Self {
@@ -179,7 +180,8 @@ impl RestoreGuard {
     async fn wait_for_complete_log(&self) {
         let mut answers = PeerOrigins::new();
         loop {
-            let ReplicaStatus { role, last_log_index, .. } = self.replica.get_status();
+            let role = self.replica.watch_role().borrow().clone();
+            let last_log_index = self.replica.get_status().last_log_index;
             let is_voter = matches!(role, Role::Follower { .. } | Role::Leader { .. });
             let has_caught_up = is_voter && last_log_index.is_some();
             if has_caught_up || role == Role::CatchingUp {
@@ -198,6 +200,7 @@ impl RestoreGuard {
         let directory = self.directory.clone();
         self.directory.get_host().run_blocking(move || remove_markers(&directory)).await?;
         *self.origin.lock() = DiskOrigin::Intact;
+        self.replica.set_disk_unconfirmed(false);
         Ok(())
     }
 

@@ -280,8 +280,7 @@ fn the_aggregator_signs_on_after_a_second_disk_loss_seconds_after_the_catch_up()
 }
 
 #[test]
-#[should_panic(expected = "the aggregator halted after consecutive disk losses")]
-fn known_issue_h120_the_aggregator_signs_on_after_a_second_disk_loss_just_after_the_catch_up() {
+fn the_aggregator_signs_on_after_a_second_disk_loss_just_after_the_catch_up() {
     assert_no_halt_after_consecutive_disk_losses(Duration::ZERO);
 }
 
