@@ -27,7 +27,9 @@ const FACTOR_PER_STOLEN_PERCENT: f64 = 0.25;
 /// cores, and fills at most half of its spare ones.
 const SETTLE_TIME: Duration = Duration::from_secs(2);
 const MOVED_FRACTION: f64 = 0.5;
-const MIN_TURN: Duration = Duration::from_millis(50);
+/// A slow host sheds to many others, and the successor has most of a handover's work.
+const MIN_SHEDDING_TURN: Duration = Duration::from_millis(20);
+const MIN_ACCEPTING_TURN: Duration = Duration::from_millis(50);
 const MAX_TURN: Duration = Duration::from_secs(4);
 
 /// What a replica tells its peers of its host. Any value is valid, and affects only that replica's group.
@@ -114,12 +116,12 @@ impl HostReport {
 
     /// Returns for how long this host sheds nothing else after `moved_cores`.
     pub fn compute_shedding_turn(self, moved_cores: f64) -> Duration {
-        compute_turn(MIN_TURN, moved_cores / self.get_cores().max(1.0))
+        compute_turn(MIN_SHEDDING_TURN, moved_cores / self.get_cores().max(1.0))
     }
 
     /// Returns for how long this host accepts nothing else after `moved_cores`.
     pub fn compute_accepting_turn(self, moved_cores: f64) -> Duration {
-        let minimum = MIN_TURN.mul_f64(self.get_timeout_factor());
+        let minimum = MIN_ACCEPTING_TURN.mul_f64(self.get_timeout_factor());
         compute_turn(minimum, moved_cores / self.compute_headroom(0.0))
     }
 }
@@ -171,7 +173,7 @@ pub(super) mod tests {
                 for turn in
                     [report.compute_accepting_turn(cores), report.compute_shedding_turn(cores)]
                 {
-                    assert!((MIN_TURN..=MAX_TURN).contains(&turn));
+                    assert!((MIN_SHEDDING_TURN..=MAX_TURN).contains(&turn));
                 }
             }
         }

@@ -23,8 +23,10 @@ const MAX_MOVE_INTERVAL_FACTOR: u32 = 4;
 const BUSY_OBSERVATION_TIME: Duration = Duration::from_millis(1_900);
 const QUIET_OBSERVATION_TIME: Duration = Duration::from_millis(2_900);
 const MIN_BUSY_CORES: f64 = 0.05;
-/// A group that commits less has no late work, and stays.
+/// A group that commits less has no late work. It leaves only after the other host has been clearly faster in
+/// this many consecutive ticks, so that its next burst does not start on a slow host.
 const MIN_ENTRIES_PER_SECOND: f64 = 0.9;
+const IDLE_OBSERVATION_TICK_COUNT: u32 = 12;
 /// A leader whose pending entry is this old leaves a slower host without any other wait.
 const STALL_TIME: Duration = Duration::from_secs(3);
 /// A preferred replica must be caught up in this many consecutive ticks, and in up to as many more, at
@@ -162,6 +164,7 @@ struct Follower {
     faster_since: Option<(Instant, u64)>,
     /// Counts of consecutive ticks.
     caught_up_count: u32,
+    faster_count: u32,
     not_slower_count: u32,
     behind_other_count: u32,
 }
@@ -324,8 +327,10 @@ impl LeaderPolicy {
             let has_late_work = now >= time + min_duration
                 && entry_count as f64 >= MIN_ENTRIES_PER_SECOND * min_duration.as_secs_f64()
                 && entry_count as f64 >= MIN_ENTRIES_PER_SECOND * (now - time).as_secs_f64();
+            let is_lasting = follower.faster_count >= IDLE_OBSERVATION_TICK_COUNT;
             follower.caught_up_count > 0
-                && (is_stalled || now >= self.next_move_time && (has_haste || has_late_work))
+                && (is_stalled
+                    || now >= self.next_move_time && (has_haste || has_late_work || is_lasting))
         };
         let candidates = list_peers(self.own_index).filter(is_ready);
         let successor = candidates.min_by_key(|index| term.slow_follower == Some(*index))?;
@@ -373,7 +378,9 @@ impl Term {
             count_if(&mut follower.caught_up_count, observation.is_caught_up[index]);
             let is_not_slower = host.is_some_and(|host| !host.is_slower(own, self.used_cores));
             count_if(&mut follower.not_slower_count, is_not_slower);
-            if !host.is_some_and(|host| host.is_clearly_faster(own, self.used_cores)) {
+            let is_faster = host.is_some_and(|host| host.is_clearly_faster(own, self.used_cores));
+            count_if(&mut follower.faster_count, is_faster);
+            if !is_faster {
                 follower.faster_since = None;
                 continue;
             }

@@ -261,11 +261,25 @@ fn leader_that_floods_offers_fills_few_of_a_hosts_turns() {
 }
 
 #[test]
-fn idle_group_stays_on_a_slow_host_until_it_has_work() {
+fn idle_group_leaves_only_a_host_that_stays_slow() {
+    let mut network = Network::new(0.1);
+    network.groups[0].entries_per_second = 0;
+    for foreign_cores in [16.0, 0.0].repeat(20) {
+        network.foreign_cores[0] = foreign_cores;
+        network.run_for(10);
+    }
+    assert_eq!(network.groups[0].moves, []);
+    network.foreign_cores[0] = 16.0;
+    network.run_for(13);
+    assert_eq!(network.groups[0].moves.len(), 1);
+}
+
+#[test]
+fn idle_group_leaves_a_slow_host_sooner_once_it_has_work() {
     let mut network = Network::new(0.1);
     network.groups[0].entries_per_second = 0;
     network.foreign_cores[0] = 16.0;
-    network.run_for(100);
+    network.run_for(6);
     assert_eq!((network.count_leaders(0), network.groups[0].leader), (1, 0));
     network.groups[0].entries_per_second = 20;
     network.run_for(4);
