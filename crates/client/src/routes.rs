@@ -9,7 +9,7 @@ use buttonwood_protocol::ChainId;
 use buttonwood_protocol::limits::MAX_CHAINS;
 use buttonwood_runtime::Host;
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
@@ -91,7 +91,7 @@ impl Routes {
             .iter()
             .map(|url| Server::new(url.as_ref(), &trust_roots, &known_servers))
             .collect::<Result<_, _>>()?;
-        known_servers.get_or_init(|| servers.iter().map(Arc::downgrade).collect());
+        known_servers.set_servers(&servers);
         let (state, prober) = Default::default();
         Ok(Self { servers, known_servers, trust_roots, state, prober, probed_at: None.into() })
     }
@@ -100,8 +100,21 @@ impl Routes {
         &self.servers
     }
 
+    /// First moves the routes off a server that was found slow.
+    fn lock_routes(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        if let Some((slow_index, new_index)) = self.known_servers.replacement.lock().take() {
+            let State { default_index, by_chain, .. } = &mut *state;
+            let indexes = by_chain.values_mut().map(|route| &mut route.server_index);
+            for index in indexes.chain([default_index]).filter(|index| **index == slow_index) {
+                *index = new_index;
+            }
+        }
+        state
+    }
+
     pub fn select_server(&self, chain: Option<ChainId>, follows_redirects: bool) -> Arc<Server> {
-        let route = self.state.lock().get_route(chain);
+        let route = self.lock_routes().get_route(chain);
         let redirect = route.redirect.filter(|_| follows_redirects);
         redirect.unwrap_or_else(|| self.servers[route.server_index].clone())
     }
@@ -174,7 +187,7 @@ impl Routes {
         {
             return;
         }
-        let mut state = self.state.lock();
+        let mut state = self.lock_routes();
         let silent_indexes = state.silent_indexes.clone();
         let skip_server = |index: usize| {
             if !Arc::ptr_eq(&self.servers[index], server) {
@@ -203,6 +216,7 @@ impl Routes {
             let known = self.servers.iter().find(has_address).cloned();
             route.redirect =
                 known.or_else(|| Server::new(&url, &self.trust_roots, &self.known_servers).ok());
+            route.redirect.iter().for_each(|server| server.detector.slowness.mark_sequencer());
         }
         state.by_chain.insert(chain, route);
     }

@@ -31,6 +31,7 @@ pub(crate) struct Server {
     pub stub: Stub,
     pub submit_stream: SubmitStream,
     pub credit_waits: CreditWaits,
+    pub detector: Arc<SilenceDetector>,
     silent_until: watch::Sender<Instant>,
 }
 
@@ -102,19 +103,26 @@ impl Server {
         let silent_until = watch::Sender::new(Instant::now());
         let network = trust_roots.expected_network;
         Ok(Arc::new_cyclic(|server| {
-            let detector = SilenceDetector::new(server.clone(), known_servers.clone());
+            let detector =
+                SilenceDetector::new(server.clone(), known_servers.clone(), trust_roots.clone());
             let stub = if is_tls {
                 let trust_roots = trust_roots.clone();
                 let connector =
                     tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone()));
-                build_abortable_stub(&uri, network, connector, silent_until.subscribe(), detector)
+                build_abortable_stub(
+                    &uri,
+                    network,
+                    connector,
+                    silent_until.subscribe(),
+                    detector.clone(),
+                )
             } else {
                 build_abortable_stub(
                     &uri,
                     network,
                     build_plain_connector().map_response(|stream| (stream, None)),
                     silent_until.subscribe(),
-                    detector,
+                    detector.clone(),
                 )
             };
             let submit_stream = SubmitStream::new(stub.clone());
@@ -126,9 +134,14 @@ impl Server {
                 stub,
                 submit_stream,
                 credit_waits,
+                detector,
                 silent_until,
             }
         }))
+    }
+
+    pub fn get_host_name(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
 
     /// Fails the calls that wait for a connection, now and for `duration`.

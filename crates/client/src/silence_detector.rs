@@ -4,6 +4,8 @@
 //! A server counts as silent only if another answers a later probe first. So a client that is slow or
 //! disconnected, or whose servers are all overloaded, keeps its connections.
 
+mod slowness;
+
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock, Weak};
@@ -17,8 +19,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hyper::rt::{Read, ReadBufCursor, Write};
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use self::slowness::{ComparisonSchedule, READS_PER_PROBE, SlownessDetector};
+use crate::TrustRoots;
 use crate::failure::Failure;
 use crate::self_signed::OperatorKeyPin;
 use crate::server::Server;
@@ -35,33 +40,64 @@ const SLOW_RESPONSE_LIFETIME: Duration = Duration::from_secs(5);
 /// More than a lost zone usually has.
 const MAX_PROBED_ALTERNATIVES: usize = 8;
 
+pub(crate) type ServerList = Arc<KnownServers>;
+
 /// The servers of one client's URLs.
-pub(crate) type ServerList = Arc<OnceLock<Vec<Weak<Server>>>>;
+#[derive(Default)]
+pub(crate) struct KnownServers {
+    servers: OnceLock<Vec<Weak<Server>>>,
+    pub schedule: Mutex<ComparisonSchedule>,
+    /// The indexes of a slow server and of its replacement, until the routes have moved.
+    pub replacement: Mutex<Option<(usize, usize)>>,
+}
+
+impl KnownServers {
+    pub fn set_servers(&self, servers: &[Arc<Server>]) {
+        self.servers.get_or_init(|| servers.iter().map(Arc::downgrade).collect());
+    }
+
+    pub fn list_servers(&self) -> Vec<Arc<Server>> {
+        self.servers.get().into_iter().flatten().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn store_replacement(&self, slow_server: &Arc<Server>, replacement: &Arc<Server>) {
+        let find_index = |server: &Arc<Server>| {
+            self.servers.get()?.iter().position(|known| known.as_ptr() == Arc::as_ptr(server))
+        };
+        *self.replacement.lock() = find_index(slow_server).zip(find_index(replacement));
+    }
+}
 
 pub(crate) struct SilenceDetector {
     server: Weak<Server>,
     known_servers: ServerList,
     /// Of a recent probe, with its expiry. A detection counts as one, so a wrong one delays the next.
     slowest_response: Mutex<Option<(Duration, Instant)>>,
+    pub slowness: SlownessDetector,
 }
 
 /// Returns whether `server` responds. It answers an empty batch without asking another node.
-async fn probe_server(server: Arc<Server>) -> bool {
+pub(crate) async fn probe_server(server: Arc<Server>) -> bool {
     let result = server.stub.submit_batch(SubmitBatchRequest::default()).await;
     !result.is_err_and(|error| Failure::from(error).is_server_down)
 }
 
 impl SilenceDetector {
-    pub fn new(server: Weak<Server>, known_servers: ServerList) -> Arc<Self> {
-        Arc::new(Self { server, known_servers, slowest_response: Mutex::default() })
+    pub fn new(
+        server: Weak<Server>,
+        known_servers: ServerList,
+        trust_roots: TrustRoots,
+    ) -> Arc<Self> {
+        let slowness = SlownessDetector::new(server.clone(), known_servers.clone(), trust_roots);
+        Arc::new(Self { server, known_servers, slowest_response: Mutex::default(), slowness })
     }
 
     /// A server on this machine has none: if it is silent, it is probably waiting for a CPU too.
     fn list_alternatives(&self) -> Vec<Arc<Server>> {
         let server = self.server.upgrade().filter(|server| !is_loopback(&server.address));
         let Some(server) = server else { return Vec::new() };
-        let known_servers = self.known_servers.get().into_iter().flatten();
-        let others = known_servers.filter_map(Weak::upgrade).filter(|it| !Arc::ptr_eq(it, &server));
+        let others =
+            self.known_servers.list_servers().into_iter().filter(|it| !Arc::ptr_eq(it, &server));
         others.take(MAX_PROBED_ALTERNATIVES).collect()
     }
 
@@ -106,12 +142,15 @@ impl SilenceDetector {
     }
 }
 
-/// A connection that fails once its server counts as silent.
+/// A connection that fails once its server counts as silent or slow.
 pub(crate) struct MonitoredStream<S> {
     stream: S,
     detector: Arc<SilenceDetector>,
     /// Cancelled by each sign of life.
     detection: Option<BoxFuture<'static, io::Error>>,
+    /// Yields whether the server is slow. It is a task, because its probe needs this connection.
+    slowness_check: Option<JoinHandle<bool>>,
+    unprobed_read_count: u32,
     /// Tracked apart, because TLS accepts writes into its buffer while a flush is blocked.
     is_write_blocked: bool,
     is_flush_blocked: bool,
@@ -126,6 +165,8 @@ impl<S> MonitoredStream<S> {
             stream,
             detector,
             detection: None,
+            slowness_check: None,
+            unprobed_read_count: 0,
             is_write_blocked: false,
             is_flush_blocked: false,
             series_read_count: 0,
@@ -153,6 +194,28 @@ impl<S> MonitoredStream<S> {
         self.series_read_count =
             if is_series { self.series_read_count.saturating_add(1) } else { 1 };
         self.detection = None;
+        self.unprobed_read_count = self.unprobed_read_count.saturating_add(1);
+    }
+
+    fn check_speed(&mut self, context: &mut Context) -> io::Result<()> {
+        if self.slowness_check.is_none() && self.unprobed_read_count >= READS_PER_PROBE {
+            self.unprobed_read_count = 0;
+            let detector = self.detector.clone();
+            let check = async move { detector.slowness.detect_slowness().await };
+            self.slowness_check = Some(tokio::spawn(check));
+        }
+        let Some(Poll::Ready(result)) =
+            self.slowness_check.as_mut().map(|it| it.poll_unpin(context))
+        else {
+            return Ok(());
+        };
+        self.slowness_check = None;
+        match result {
+            Ok(true) => {
+                Err(io::Error::new(io::ErrorKind::TimedOut, "another server responds much faster"))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn poll_detection<T>(&mut self, context: &mut Context) -> Poll<io::Result<T>> {
@@ -201,6 +264,7 @@ impl<S: Read + Unpin> Read for MonitoredStream<S> {
         buffer: ReadBufCursor,
     ) -> Poll<io::Result<()>> {
         self.check_key_pin()?;
+        self.check_speed(context)?;
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         if result.is_pending() {
             if self.series_read_count >= MIN_SERIES_READS {
@@ -255,7 +319,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn silence_is_monitored_only_after_a_series_of_reads() {
         let (client, mut server) = duplex(64);
-        let detector = SilenceDetector::new(Weak::new(), ServerList::default());
+        let detector =
+            SilenceDetector::new(Weak::new(), ServerList::default(), TrustRoots::default());
         let mut client = TokioIo::new(MonitoredStream::new(TokioIo::new(client), detector));
         for (read_count, is_monitored) in [(3, false), (MIN_SERIES_READS, true), (3, false)] {
             for _ in 0..read_count {
@@ -270,7 +335,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn buffered_write_behind_a_blocked_flush_is_no_sign_of_life() {
         let (client, mut server) = duplex(1);
-        let detector = SilenceDetector::new(Weak::new(), ServerList::default());
+        let detector =
+            SilenceDetector::new(Weak::new(), ServerList::default(), TrustRoots::default());
         let stream = TokioIo::new(BufWriter::new(client));
         let mut client = TokioIo::new(MonitoredStream::new(stream, detector));
         client.write_u16(0).await.unwrap();

@@ -230,3 +230,52 @@ async fn server_that_is_paused_before_the_tls_handshake_is_left_once_another_res
     let message = failures.try_recv().unwrap().message;
     assert!(message.contains("silent while another server responds"), "{message}");
 }
+
+/// Forwards connections from another loopback host, with each read 300 ms late while `is_slow` is set.
+#[cfg(target_os = "linux")]
+async fn start_slow_host(server_address: String, is_slow: Arc<AtomicBool>) -> String {
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut client_reader, mut client_writer) = client.into_split();
+            let server = TcpStream::connect(&server_address).await.unwrap();
+            let ((mut server_reader, mut server_writer), is_slow) =
+                (server.into_split(), is_slow.clone());
+            tokio::spawn(async move { copy(&mut server_reader, &mut client_writer).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 1 << 20];
+                while let byte_count @ 1.. = client_reader.read(&mut buffer).await? {
+                    if is_slow.load(Ordering::Relaxed) {
+                        tokio::time::sleep(Duration::from_millis(300)).await;
+                    }
+                    server_writer.write_all(&buffer[..byte_count]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    address
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn busy_client_leaves_a_gateway_whose_host_has_become_slow() {
+    let first = MockServer::start().await;
+    let (second, is_slow) = (first.start_peer(GatewaySettings::default()).await, Arc::default());
+    let urls = [
+        start_slow_host(first.address.clone(), Arc::clone(&is_slow)).await,
+        second.address.clone(),
+    ];
+    let client = first.connect().await.with_urls(&urls).unwrap();
+    for _ in 0..50 {
+        withdraw_once(&client, 0).await.unwrap();
+    }
+    is_slow.store(true, Ordering::Relaxed);
+    let withdrawals = async {
+        while second.lock_state().requests.is_empty() {
+            withdraw_once(&client, 0).await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), withdrawals).await.unwrap();
+}
