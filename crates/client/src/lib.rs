@@ -32,6 +32,7 @@ mod destinations;
 mod failure;
 mod hub;
 pub mod listings;
+mod message_pacer;
 mod network;
 mod operations;
 pub mod payout;
