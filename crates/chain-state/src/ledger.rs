@@ -56,9 +56,22 @@ pub struct LedgerWrites {
 
 impl LedgerWrites {
     pub fn to_changes(&self) -> LedgerChanges {
-        // The sort is stable, so each key's last write comes first.
-        let mut balances = Vec::from_iter(self.balances.iter().rev().copied());
-        balances.sort_by_key(|(key, _)| *key);
+        // Sorts 8 bytes for each write, instead of 48: its wallet's first bytes, and its age.
+        let mut order =
+            Vec::from_iter(self.balances.iter().rev().zip(0u32..).map(|(write, age)| {
+                let prefix = write.0.0.0.first_chunk().expect("an address has 20 bytes");
+                u64::from(u32::from_be_bytes(*prefix)) << u32::BITS | u64::from(age)
+            }));
+        order.sort_unstable();
+        let get_write =
+            |entry: &u64| self.balances[self.balances.len() - 1 - *entry as u32 as usize];
+        let mut balances = Vec::with_capacity(order.len());
+        for group in order.chunk_by(|left, right| (left ^ right) >> u32::BITS == 0) {
+            let start = balances.len();
+            balances.extend(group.iter().map(get_write));
+            // This sort is stable, so each key's last write stays first.
+            balances[start..].sort_by_key(|(key, _)| *key);
+        }
         balances.dedup_by_key(|(key, _)| *key);
         LedgerChanges { balances, supplies: self.supplies.clone().into_iter().collect() }
     }
@@ -141,5 +154,30 @@ impl<S: Borrow<StoreView>> LedgerState for Overlay<'_, S> {
 
     fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
         self.changes.writes.records.insert((wallet, key), record);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn changes_hold_each_keys_last_write_in_the_order_of_its_bytes() {
+        let mut random = StdRng::seed_from_u64(1);
+        let balances = Vec::from_iter((0..5_000).map(|amount| {
+            let mut wallet = [0; 20];
+            [0, 3, 4, 15, 16, 19]
+                .iter()
+                .for_each(|index| wallet[*index] = random.random_range(0..2) * 200);
+            ((Address(wallet), random.random_range(0..3u64).into()), Amount(amount))
+        }));
+        let expected = BTreeMap::from_iter(
+            balances.iter().map(|&(key, amount)| (BALANCES.build_key(&key), (key, amount))),
+        );
+        let changes = LedgerWrites { balances, ..LedgerWrites::default() }.to_changes();
+        assert_eq!(changes.balances, Vec::from_iter(expected.into_values()));
     }
 }

@@ -37,8 +37,39 @@ fn truncate_to_address(hash: Hash) -> Address {
 }
 
 /// The first 20 bytes of the hash of a [`WalletKey`]. Written in bech32m with the prefix `bw`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Address(pub [u8; 20]);
+
+impl Address {
+    /// The numbers sort as the bytes do. Comparing or hashing them needs no call, unlike a byte array.
+    #[inline(always)]
+    fn to_numbers(self) -> (u128, u32) {
+        let (high, low) = (self.0.first_chunk(), self.0.last_chunk());
+        let (high, low) = high.zip(low).expect("an address has 20 bytes");
+        (u128::from_be_bytes(*high), u32::from_be_bytes(*low))
+    }
+}
+
+impl Ord for Address {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.to_numbers().cmp(&other.to_numbers())
+    }
+}
+
+impl PartialOrd for Address {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::hash::Hash for Address {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.to_numbers().hash(state);
+    }
+}
 
 impl From<PublicKey> for Address {
     fn from(key: PublicKey) -> Self {

@@ -1,11 +1,10 @@
 //! The state transition of one epoch. A replica runs it on its full state and a checker on the
 //! pruned state in a witness.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{Frontier, MerkleLog};
 use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
+use foldhash::HashMap;
 
 use crate::exit_tree::assign_positions;
 use crate::limits::{
@@ -214,7 +213,7 @@ impl ChainState {
         input: &EpochInput,
         nodes: &impl NodeSource,
     ) -> Result<(), EpochError> {
-        let mut flows = BTreeMap::<TokenId, Flow>::new();
+        let mut flows = HashMap::<TokenId, Flow>::default();
         for Exit { payment, .. } in credits {
             flows.entry(payment.token).or_default().add_credit(payment.token, payment.amount)?;
         }
@@ -230,6 +229,8 @@ impl ChainState {
             *debit =
                 debit.checked_add(payment.amount).ok_or(EpochError::Overdraft(payment.token))?;
         }
+        let mut flows = Vec::from_iter(flows);
+        flows.sort_unstable_by_key(|(token, _)| u64::from(*token));
         for (token, mut flow) in flows {
             flow.add_credit(token, self.balances.get_balance(token, nodes)?)?;
             let balance =

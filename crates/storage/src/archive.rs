@@ -24,6 +24,8 @@ use crate::record::{BLOCK_BYTES, HEADER_BYTES, MAX_RECORD_BYTES, RecordLocation}
 const SEGMENT_PREFIX: &str = "archive-";
 /// Appends are collected up to this size before they are written to the page cache.
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
+/// A longer record passes through one buffer of about this size, which stays in the processor's cache.
+const MAX_PIECE_BYTES: usize = 2 * WRITE_BUFFER_BYTES;
 const COPY_BYTES: usize = 1 << 20;
 
 pub(crate) struct Archive {
@@ -128,8 +130,15 @@ impl Archive {
         assert!(length <= MAX_RECORD_BYTES, "record length {length} exceeds {MAX_RECORD_BYTES}");
         let mut tail = self.tail.lock();
         let location = RecordLocation { offset: tail.get_length(), length: length as u32 };
-        tail.buffer.reserve(length + HEADER_BYTES * (length / BLOCK_BYTES + 1));
+        let buffered_length = length.min(MAX_PIECE_BYTES + BLOCK_BYTES);
+        tail.buffer.reserve(buffered_length + HEADER_BYTES * (buffered_length / BLOCK_BYTES + 1));
         for block in location.list_blocks(0..length) {
+            if tail.buffer.len() >= MAX_PIECE_BYTES && !tail.is_write_deferred {
+                let mut buffer = std::mem::take(&mut tail.buffer);
+                self.write_to_segments(&mut tail, &buffer)?;
+                buffer.clear();
+                tail.buffer = buffer;
+            }
             let payload = &payload[block.payload_start..][..block.length];
             tail.buffer.extend_from_slice(&block.build_header(payload));
             tail.buffer.extend_from_slice(payload);

@@ -30,7 +30,7 @@ impl Overlay {
         self.tables.binary_search_by_key(&prefix, |(prefix, _)| *prefix)
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
+    pub fn get(&self, key: &[u8]) -> Option<Option<Value>> {
         self.tables[self.find_table(*key.first()?).ok()?].1.get(key)
     }
 
@@ -48,7 +48,7 @@ impl Overlay {
         &'a self,
         range: KeyRange<'a>,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a [u8], &'a Option<Value>)> {
+    ) -> impl Iterator<Item = (&'a [u8], Option<Value>)> {
         let get_prefix = |bound: Bound<&[u8]>| match bound {
             Bound::Included(key) | Bound::Excluded(key) => key.first().copied(),
             Bound::Unbounded => None,
@@ -112,8 +112,12 @@ impl TableOverlay {
         &mut self.runs
     }
 
-    fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
-        self.layers.iter().rev().find_map(|layer| layer.get(key)).or_else(|| self.runs.get(key))
+    fn get(&self, key: &[u8]) -> Option<Option<Value>> {
+        self.layers
+            .iter()
+            .rev()
+            .find_map(|layer| layer.get(key).cloned())
+            .or_else(|| self.runs.get(key))
     }
 
     /// Returns the replaced entry, unless a clone has held it since it was written.
@@ -141,12 +145,15 @@ impl TableOverlay {
         &'a self,
         range: KeyRange<'a>,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a [u8], &'a Option<Value>)> {
+    ) -> impl Iterator<Item = (&'a [u8], Option<Value>)> {
         let layers = self.layers.iter().rev().map(move |layer| {
-            Either::Left(layer.range::<[u8], _>(range).map(|(key, value)| (&key[..], value)))
+            Either::Left(
+                layer.range::<[u8], _>(range).map(|(key, value)| (&key[..], value.clone())),
+            )
         });
         let runs = self.runs.select_range(range);
-        let runs = runs.map(|run| Either::Right(run.iter().map(|it| (it.get_key(), &it.value))));
+        let runs =
+            runs.map(|run| Either::Right(run.iter().map(|it| (it.get_key(), it.get_value()))));
         layers
             .chain(runs)
             .enumerate()
@@ -179,13 +186,12 @@ mod tests {
             assert!(overlay.layers.len() <= 11, "{} layers", overlay.layers.len());
         }
         for (clone, model) in clones {
-            assert!(model.iter().all(|(key, value)| clone.get(key) == Some(value)));
+            assert!(model.iter().all(|(key, value)| clone.get(key).as_ref() == Some(value)));
             for direction in [Direction::Ascending, Direction::Descending] {
                 let entries = clone.iterate_range((Unbounded, Unbounded), direction);
-                assert!(
-                    entries
-                        .eq(direction.orient(model.iter()).map(|(key, value)| (&key[..], value)))
-                );
+                assert!(entries.eq(
+                    direction.orient(model.iter()).map(|(key, value)| (&key[..], value.clone()))
+                ));
             }
         }
         overlay.insert(Key::from_slice(&[1]), None);
@@ -208,7 +214,7 @@ mod tests {
                 let number = (batch * 31 + index * 17) % 601;
                 (build_key(number), (index % 5 > 0).then(|| Value::new(&batch.to_be_bytes())))
             }));
-            let run = rows.iter().map(|(key, value)| RunEntry::new(key, value.as_deref()));
+            let run = rows.iter().map(|(key, value)| RunEntry::from_row(key, value.as_deref()));
             overlay.open_runs().push_run(run.collect());
             model.extend(rows);
             clones.extend((batch % 7 == 0).then(|| (overlay.clone(), model.clone())));
@@ -216,7 +222,7 @@ mod tests {
             assert!(overlay.runs.select_range((Unbounded, Unbounded)).count() <= 10);
         }
         for (clone, model) in clones {
-            assert!((0..700).map(build_key).all(|key| clone.get(&key) == model.get(&key)));
+            assert!((0..700).map(build_key).all(|key| clone.get(&key).as_ref() == model.get(&key)));
             assert_eq!(clone.get(&[0; 40]), None);
             let (start, end) = (build_key(9), build_key(301));
             for (range, direction) in itertools::iproduct!(
@@ -225,7 +231,9 @@ mod tests {
             ) {
                 let expected = direction.orient(model.range::<[u8], _>(range));
                 assert!(
-                    clone.iterate_range(range, direction).eq(expected.map(|it| (&it.0[..], it.1)))
+                    clone
+                        .iterate_range(range, direction)
+                        .eq(expected.map(|it| (&it.0[..], it.1.clone())))
                 );
             }
         }
@@ -242,7 +250,7 @@ mod tests {
                 3 => overlay
                     .open_table(3)
                     .open_runs()
-                    .push_run(vec![RunEntry::new(&key, value.as_deref())]),
+                    .push_run(vec![RunEntry::from_row(&key, value.as_deref())]),
                 prefix => _ = overlay.open_table(prefix).insert(key, value),
             }
             clones.extend((number % 3 == 0).then(|| (overlay.clone(), model.clone())));
@@ -253,13 +261,13 @@ mod tests {
             keys.into_iter().tuple_combinations(),
             [Direction::Ascending, Direction::Descending]
         ) {
-            assert_eq!(clone.get(start), model.get(start));
+            assert_eq!(clone.get(start).as_ref(), model.get(start));
             let [starts, ends] =
                 [start, end].map(|key| [Bound::Included(key), Bound::Excluded(key), Unbounded]);
             for range in itertools::iproduct!(starts, ends) {
                 let expected = direction
                     .orient(model.range::<[u8], _>(range))
-                    .map(|(key, value)| (&key[..], value));
+                    .map(|(key, value)| (&key[..], value.clone()));
                 assert!(clone.iterate_range(range, direction).eq(expected), "range {range:?}");
             }
         }

@@ -3,6 +3,7 @@
 //! A batch stays a sorted array, and arrays are merged sequentially. That avoids the cache misses of one
 //! B-tree insertion for each row. See `journal/balance-runs.md`.
 
+use std::io::{self, Write};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -10,24 +11,52 @@ use crate::Value;
 use crate::tables::KeyRange;
 
 pub const MAX_RUN_KEY_BYTES: usize = 31;
+pub const MAX_RUN_VALUE_BYTES: usize = 16;
+/// The `value_length` of a deletion.
+const DELETION: u8 = u8::MAX;
 
-#[derive(Clone)]
+/// It owns no memory, so a merge only copies it, and dropping a run visits no entry.
+#[derive(Clone, Copy)]
 pub(crate) struct RunEntry {
     /// The key, zeros, and the key's length. So these sort as the keys do.
     padded_key: [u8; MAX_RUN_KEY_BYTES + 1],
-    /// `None` is a deletion.
-    pub value: Option<Value>,
+    value: [u8; MAX_RUN_VALUE_BYTES],
+    value_length: u8,
 }
 
 impl RunEntry {
-    #[inline]
-    pub fn new(key: &[u8], value: Option<&[u8]>) -> Self {
-        let length = key.len();
+    /// Returns the deletion of the empty key.
+    pub const fn new() -> Self {
+        Self { padded_key: [0; _], value: [0; _], value_length: DELETION }
+    }
+
+    pub fn from_row(key: &[u8], value: Option<&[u8]>) -> Self {
+        let mut entry = Self::new();
+        entry.extend_key(key);
+        value.inspect(|value| entry.set_value(|free| free.write_all(value)));
+        entry
+    }
+
+    #[inline(always)]
+    pub fn extend_key(&mut self, bytes: &[u8]) {
+        let start = usize::from(self.padded_key[MAX_RUN_KEY_BYTES]);
+        let length = start + bytes.len();
         assert!(length <= MAX_RUN_KEY_BYTES, "key length {length} exceeds {MAX_RUN_KEY_BYTES}");
-        let mut padded_key = [0; _];
-        padded_key[..length].copy_from_slice(key);
-        padded_key[MAX_RUN_KEY_BYTES] = length as u8;
-        Self { padded_key, value: value.map(Value::new) }
+        self.padded_key[start..length].copy_from_slice(bytes);
+        self.padded_key[MAX_RUN_KEY_BYTES] = length as u8;
+    }
+
+    #[inline(always)]
+    pub fn set_value(&mut self, write_value: impl FnOnce(&mut &mut [u8]) -> io::Result<()>) {
+        let mut free = &mut self.value[..];
+        let is_written = write_value(&mut free).is_ok();
+        assert!(is_written, "the value's length exceeds {MAX_RUN_VALUE_BYTES}");
+        self.value_length = (MAX_RUN_VALUE_BYTES - free.len()) as u8;
+    }
+
+    /// `None` is a deletion.
+    pub fn get_value(&self) -> Option<Value> {
+        self.value.get(..self.value_length.into()).map(Value::new)
     }
 
     pub fn get_key(&self) -> &[u8] {
@@ -53,7 +82,6 @@ impl SortedRuns {
         self.runs.is_empty()
     }
 
-    /// Returns their memory, apart from values that are too long to be stored inline.
     pub fn count_bytes(&self) -> usize {
         self.runs.iter().map(|run| run.len() * size_of::<RunEntry>()).sum()
     }
@@ -71,11 +99,11 @@ impl SortedRuns {
         self.runs.push(Arc::new(run));
     }
 
-    pub fn get(&self, key: &[u8]) -> Option<&Option<Value>> {
+    pub fn get(&self, key: &[u8]) -> Option<Option<Value>> {
         let key =
-            (key.len() <= MAX_RUN_KEY_BYTES).then(|| RunEntry::new(key, None))?.get_sort_key();
+            (key.len() <= MAX_RUN_KEY_BYTES).then(|| RunEntry::from_row(key, None))?.get_sort_key();
         self.runs.iter().rev().find_map(|run| {
-            Some(&run[run.binary_search_by_key(&key, RunEntry::get_sort_key).ok()?].value)
+            Some(run[run.binary_search_by_key(&key, RunEntry::get_sort_key).ok()?].get_value())
         })
     }
 
@@ -104,7 +132,7 @@ fn merge_runs(older: &[RunEntry], newer: &[RunEntry]) -> Vec<RunEntry> {
     while let (Some(old), Some(new)) = (older.get(older_index), newer.get(newer_index)) {
         let (old_key, new_key) = (old.get_sort_key(), new.get_sort_key());
         // The keys are hashes, so a branch would be mispredicted half of the time.
-        merged.push(std::hint::select_unpredictable(old_key < new_key, old, new).clone());
+        merged.push(*std::hint::select_unpredictable(old_key < new_key, old, new));
         older_index += usize::from(old_key <= new_key);
         newer_index += usize::from(new_key <= old_key);
     }

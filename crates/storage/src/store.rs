@@ -132,11 +132,11 @@ impl Store {
     /// [`Self::get`] for a caller that reports a storage failure.
     pub fn try_get(&self, key: &[u8]) -> Result<Option<Value>> {
         if let Some(value) = self.overlay.get(key) {
-            return Ok(value.clone());
+            return Ok(value);
         }
         let layers = self.lower_layers.read();
         match layers.frozen.as_ref().and_then(|frozen| frozen.get(key)) {
-            Some(value) => Ok(value.clone()),
+            Some(value) => Ok(value),
             None => layers.flushed.try_get(key),
         }
     }
@@ -377,8 +377,7 @@ impl FlushJob {
             |ids| generation.id_files.lock().write_changes(&ids, generation.get_tracker());
         let manifest = frozen_ids.map(write_runs).transpose()?.map(Value::from);
         let rows = frozen.iterate_range((Bound::Unbounded, Bound::Unbounded), Direction::Ascending);
-        let rows = rows.map(|(key, value)| (key, value.as_ref()));
-        let manifest_row = manifest.iter().map(|value| (MANIFEST_KEY, Some(value)));
+        let manifest_row = manifest.map(|value| (MANIFEST_KEY, Some(value)));
         generation.write_batch(&mut rows.merge(manifest_row))?;
         drop(frozen);
         publish_tables();

@@ -38,7 +38,7 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
 
     pub fn build_key(&self, key: &K) -> KeyBuffer {
         let mut bytes = KeyBuffer::from_slice(&[self.prefix]);
-        key.write_key(&mut bytes);
+        key.write_key(&mut |part| bytes.extend_from_slice(part));
         bytes
     }
 
@@ -66,8 +66,8 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     /// Writes `rows`, on another thread if `estimated_cost` is high, while `work` makes other changes.
     /// `work` must neither use this table nor freeze the store.
     ///
-    /// The keys ascend strictly and have at most 30 bytes, and a value of `None` deletes its row. A table
-    /// that is written this way is written in no other.
+    /// The keys ascend strictly and have at most 30 bytes. A value has at most 16, and `None` deletes its row. A
+    /// table that is written this way is written in no other.
     pub fn write_sorted_beside<T>(
         &self,
         store: &mut Store,
@@ -76,7 +76,13 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         work: impl FnOnce(&mut Store) -> T,
     ) -> T {
         let entries = rows.map(|(key, value)| {
-            RunEntry::new(&self.build_key(&key), value.as_ref().map(encode_value).as_deref())
+            let mut entry = RunEntry::new();
+            entry.extend_key(&[self.prefix]);
+            key.write_key(&mut |part| entry.extend_key(part));
+            if let Some(value) = value {
+                entry.set_value(|free| value.serialize(free));
+            }
+            entry
         });
         store.write_run_beside(self.prefix, entries, estimated_cost, work)
     }
@@ -104,15 +110,16 @@ impl<K: OrderedKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
 
 /// A key whose bytes sort as its values do.
 pub trait OrderedKey {
-    fn write_key(&self, bytes: &mut KeyBuffer);
+    fn write_key(&self, append: &mut impl FnMut(&[u8]));
 }
 
 macro_rules! implement_ordered_key {
     ($($key:ty: |$value:ident| $bytes:expr;)*) => {
         $(impl OrderedKey for $key {
-            fn write_key(&self, bytes: &mut KeyBuffer) {
+            #[inline(always)]
+            fn write_key(&self, append: &mut impl FnMut(&[u8])) {
                 let $value = self;
-                bytes.extend_from_slice(&$bytes);
+                append(&$bytes);
             }
         })*
     };
@@ -132,16 +139,17 @@ implement_ordered_key! {
 }
 
 impl<A: OrderedKey, B: OrderedKey> OrderedKey for (A, B) {
-    fn write_key(&self, bytes: &mut KeyBuffer) {
-        self.0.write_key(bytes);
-        self.1.write_key(bytes);
+    #[inline(always)]
+    fn write_key(&self, append: &mut impl FnMut(&[u8])) {
+        self.0.write_key(append);
+        self.1.write_key(append);
     }
 }
 
 /// The transfer id comes first, so that one range holds every sender of an id.
 impl OrderedKey for (Address, TransferId) {
-    fn write_key(&self, bytes: &mut KeyBuffer) {
-        bytes.extend_from_slice(&self.1.0);
-        self.0.write_key(bytes);
+    fn write_key(&self, append: &mut impl FnMut(&[u8])) {
+        append(&self.1.0);
+        self.0.write_key(append);
     }
 }

@@ -26,7 +26,7 @@ pub struct StoreView {
 impl StoreView {
     pub fn get(&self, key: &[u8]) -> Result<Option<Value>> {
         match self.overlay.get(key).or_else(|| self.frozen.get(key)) {
-            Some(value) => Ok(value.clone()),
+            Some(value) => Ok(value),
             None => self.flushed.try_get(key),
         }
     }
@@ -59,7 +59,7 @@ impl StoreView {
         let [overlay, frozen] = [&self.overlay, &self.frozen].map(|overlay| {
             overlay
                 .iterate_range(range, direction)
-                .map(|(key, value)| (Key::from_slice(key), value.clone()))
+                .map(|(key, value)| (Key::from_slice(key), value))
         });
         let result =
             self.flushed.tables.iterate_range(range, direction).process_results(|flushed| {

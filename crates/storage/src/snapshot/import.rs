@@ -191,8 +191,9 @@ impl SnapshotImporter {
         let batch = std::mem::take(&mut self.batch);
         self.batch_bytes = 0;
         if !batch.is_empty() {
-            generation
-                .write_batch(&mut batch.iter().map(|(key, value)| (&key[..], Some(value))))?;
+            generation.write_batch(
+                &mut batch.iter().map(|(key, value)| (&key[..], Some(value.clone()))),
+            )?;
         }
         generation.compact()
     }

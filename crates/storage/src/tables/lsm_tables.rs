@@ -131,7 +131,7 @@ impl LsmTables {
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in batch {
             match value {
-                Some(value) => ingestion.write(key, value.clone())?,
+                Some(value) => ingestion.write(key, value)?,
                 None => ingestion.write_tombstone(key)?,
             }
         }
@@ -235,7 +235,7 @@ mod tests {
                 let value = (draw_below(4) > 0).then(|| Value::new(&[round; 40]));
                 ((first_key + draw_below(width)).to_be_bytes(), value)
             }));
-            let mut entries = batch.iter().map(|(key, value)| (&key[..], value.as_ref()));
+            let mut entries = batch.iter().map(|(key, value)| (&key[..], value.clone()));
             tables.write_batch(&mut entries).unwrap();
             tables.compact().unwrap();
             for (key, value) in batch {

@@ -16,7 +16,7 @@ use crate::{Direction, StoreSettings, Value};
 pub(crate) type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 pub(crate) type EntryIterator = Box<dyn Iterator<Item = Result<(Value, Value)>> + Send>;
 /// Strictly ascending keys, each with its new value or `None` for a deletion.
-pub(crate) type Batch<'a> = &'a mut dyn Iterator<Item = (&'a [u8], Option<&'a Value>)>;
+pub(crate) type Batch<'a, 'k> = &'a mut dyn Iterator<Item = (&'k [u8], Option<Value>)>;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TableFile {

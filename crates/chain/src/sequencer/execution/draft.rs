@@ -11,7 +11,7 @@ use buttonwood_protocol::{
     Action, Amount, ChainId, Checkpoint, Hash, Height, Operation, OperationHashes, RegistryVersion,
     SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
 };
-use foldhash::HashSet;
+use foldhash::{HashMap, HashMapExt, HashSet};
 use tokio::time::Instant;
 
 use super::Rules;
@@ -104,9 +104,20 @@ impl Draft {
     pub fn new(parent: &EpochContent, max_bytes: usize) -> Self {
         let (height, &EpochContent { timestamp_ms, registry_version, .. }) =
             (parent.height.next(), parent);
+        // Growing would copy and rehash each operation about twice.
+        let capacity = parent.operations.len() * 9 / 8;
+        let content = EpochContent {
+            height,
+            timestamp_ms,
+            registry_version,
+            operations: Vec::with_capacity(capacity),
+            operation_hashes: Vec::with_capacity(capacity),
+            ..Default::default()
+        };
+        let operation_indexes = HashMap::with_capacity(capacity);
         Self {
-            content: EpochContent { height, timestamp_ms, registry_version, ..Default::default() },
-            overlay: Overlay { height, ..Overlay::default() },
+            content,
+            overlay: Overlay { height, operation_indexes, ..Overlay::default() },
             status: DraftStatus::default(),
             max_bytes,
             max_timestamp_ms: u64::MAX,
