@@ -31,6 +31,7 @@ mod remote_batch;
 mod replica_reports;
 mod response_body;
 mod response_stream;
+mod route_sharing;
 mod routes;
 mod search_budget;
 mod self_signed;

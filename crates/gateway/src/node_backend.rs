@@ -24,6 +24,7 @@ use crate::backend::call_separately;
 use crate::chain_streams::report_stop;
 use crate::clients::qualify_client_id;
 use crate::remote_batch::run_remote_batch;
+use crate::route_sharing::start_route_sharing;
 use crate::routes::Routes;
 
 /// Leaves time for a reply that the chain sends at its own timeout.
@@ -40,18 +41,23 @@ pub(crate) struct NodeBackend {
     /// The node's. A connection's task stays on the runtime of the call that opened it.
     runtime: Handle,
     local: Option<(ChainId, LocalCall)>,
-    routes: Mutex<Routes>,
+    routes: Arc<Mutex<Routes>>,
 }
 
 impl NodeBackend {
+    fn new(context: NodeContext, local: Option<(ChainId, LocalCall)>) -> Self {
+        let routes = Arc::new(Mutex::new(Routes::new(context.endpoint.clone())));
+        Self { context, runtime: Handle::current(), local, routes }
+    }
+
     pub fn new_routed(context: NodeContext) -> Self {
-        let runtime = Handle::current();
-        let routes = Mutex::new(Routes::new(context.endpoint.clone()));
-        Self { context, runtime, local: None, routes }
+        let backend = Self::new(context, None);
+        start_route_sharing(&backend.context, backend.routes.clone());
+        backend
     }
 
     pub fn new_local(context: NodeContext, chain: ChainId, call: LocalCall) -> Self {
-        Self { local: Some((chain, call)), ..Self::new_routed(context) }
+        Self::new(context, Some((chain, call)))
     }
 
     fn qualify_client(&self, client: ClientId) -> ClientId {

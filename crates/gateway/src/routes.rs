@@ -1,6 +1,6 @@
 //! [`Routes`]: a gateway's connections to the chains, which exist only while it calls them.
 //!
-//! Each chain's last known sequencer outlasts its connections. It is a hint: a call still follows redirects.
+//! Each chain's last known or announced sequencer outlasts its connections. It is a hint: a call still follows redirects.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,11 +8,17 @@ use std::time::Duration;
 
 use buttonwood_messages::chain::ChainService;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
-use buttonwood_transport::{Endpoint, GroupClient, RpcClient};
+use buttonwood_transport::{Endpoint, GroupClient, RpcClient, SearchBudget};
 use tokio::time::Instant;
 
-/// A client is dropped, with its connections, once it has been unused for between this and twice this.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The first sweep after a chain's client has been unused for this long drops it, with its connections. With
+/// thousands of chains, most are called less often than every few seconds.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Also how long the client of a single replica may be unused.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
+/// For all chains, to replicas that nothing names as the sequencer. Announcements end the searches that wait.
+const SEARCH_DIALS_PER_SECOND: u64 = 100;
+const SEARCH_DIAL_BURST: u64 = 200;
 /// Beyond this many, the clients of single replicas that no call is using are dropped at once.
 const MAX_REPLICA_CLIENTS: usize = 3_072;
 
@@ -21,8 +27,9 @@ pub(crate) struct Routes {
     endpoint: Endpoint,
     groups: BTreeMap<ChainId, CachedClient<GroupClient<ChainService>>>,
     replicas: BTreeMap<NodeId, CachedClient<RpcClient<ChainService>>>,
-    /// The replica index of each dropped group's sequencer.
+    /// The replica index of each chain's sequencer, for the group's next client.
     leader_hints: BTreeMap<ChainId, u8>,
+    search_budget: SearchBudget,
     next_sweep_time: Instant,
 }
 
@@ -37,8 +44,8 @@ impl<T> CachedClient<T> {
         Arc::strong_count(&self.client) > 1
     }
 
-    fn is_idle(&self, now: Instant) -> bool {
-        !self.is_in_use() && now >= self.requested_at + IDLE_TIMEOUT
+    fn is_idle(&self, timeout: Duration, now: Instant) -> bool {
+        !self.is_in_use() && now >= self.requested_at + timeout
     }
 }
 
@@ -57,7 +64,23 @@ fn get_or_create<K: Ord, T>(
 impl Routes {
     pub fn new(endpoint: Endpoint) -> Self {
         let (groups, replicas, leader_hints) = Default::default();
-        Self { endpoint, groups, replicas, leader_hints, next_sweep_time: Instant::now() }
+        let search_budget = SearchBudget::new(SEARCH_DIALS_PER_SECOND, SEARCH_DIAL_BURST);
+        Self {
+            endpoint,
+            groups,
+            replicas,
+            leader_hints,
+            search_budget,
+            next_sweep_time: Instant::now(),
+        }
+    }
+
+    /// Replica `index` of `chain` has announced itself as the sequencer.
+    pub fn record_sequencer(&mut self, chain: ChainId, index: u8) {
+        self.leader_hints.insert(chain, index);
+        if let Some(cached) = self.groups.get(&chain) {
+            cached.client.set_leader_hint(index);
+        }
     }
 
     pub fn get_group_client(
@@ -67,10 +90,12 @@ impl Routes {
     ) -> Arc<GroupClient<ChainService>> {
         self.drop_idle_clients(now);
         get_or_create(&mut self.groups, chain, now, || {
-            let hint = self.leader_hints.get(&chain).copied();
             let client = GroupClient::new(&self.endpoint, GroupId::Chain(chain));
-            client
-                .set_first_candidate(hint.unwrap_or(buttonwood_node::get_preferred_leader(chain)));
+            client.set_search_budget(self.search_budget.clone());
+            match self.leader_hints.get(&chain) {
+                Some(index) => client.set_leader_hint(*index),
+                None => client.set_first_candidate(buttonwood_node::get_preferred_leader(chain)),
+            }
             client
         })
     }
@@ -91,11 +116,12 @@ impl Routes {
         if now < self.next_sweep_time {
             return;
         }
-        self.next_sweep_time = now + IDLE_TIMEOUT;
-        self.replicas.retain(|_, cached| !cached.is_idle(now));
+        self.next_sweep_time = now + SWEEP_INTERVAL;
+        self.replicas.retain(|_, cached| !cached.is_idle(SWEEP_INTERVAL, now));
         self.groups.retain(|chain, cached| {
             self.leader_hints.extend(cached.client.find_leader_hint().map(|index| (*chain, index)));
-            !cached.is_idle(now)
+            cached.client.close_idle_connections();
+            !cached.is_idle(IDLE_TIMEOUT, now)
         });
     }
 }

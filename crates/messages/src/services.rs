@@ -115,6 +115,9 @@ impl Service for ChainService {
     const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
     /// The chain divides most of this among the clients.
     const MAX_IN_FLIGHT_BYTES: usize = 160 << 20;
+    /// A hedge passes a silent sequencer much sooner. Closing the connection to one that only waits for a CPU
+    /// would cost it a handshake, and all waiting calls again.
+    const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
     fn compute_max_response_bytes(call: &ClientRequest) -> usize {
         call.request.compute_max_reply_bytes()

@@ -68,6 +68,11 @@ impl AggregatorClient {
         self.0.unanswered_since.lock().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
+    /// A sequencer calls at its start and rarely afterwards, so it need not keep its connections.
+    pub(crate) fn close_idle_connections(&self) {
+        self.0.group.close_idle_connections();
+    }
+
     /// Returns why the last call to each replica failed.
     pub fn describe_failures(&self) -> String {
         self.0.group.describe_failures()

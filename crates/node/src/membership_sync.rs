@@ -353,6 +353,8 @@ impl MembershipSync {
         let mut backoff = Backoff::new(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
         let mut failure_count = 0u32;
         for replica in replicas.iter().cycle().skip(first_index) {
+            // Here, so that it needs no timer of its own.
+            self.context.aggregator.close_idle_connections();
             if let Some(update) = self.pull_update(*replica).await {
                 self.apply_update(update, Source::Node).await;
                 failure_count = 0;

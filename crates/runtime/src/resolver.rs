@@ -1,21 +1,33 @@
 //! Resolves host names, so that a slow name delays only the connections to it.
 //!
 //! The system's resolver blocks its thread and cannot be cancelled. So each name has its own thread,
-//! outside the runtime's blocking pool, and concurrent callers share its result.
+//! outside the runtime's blocking pool, and concurrent callers share its result. All ports of a host share its
+//! last addresses, because a gateway dials thousands of nodes on a few hosts.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
+use tokio::time::timeout;
+
+/// A host name is looked up again at the first connection after this long.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// That connection uses the last addresses if the look-up fails, or takes longer than this.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 
 type Lookup = Arc<SetOnce<io::Result<Vec<SocketAddr>>>>;
 
 /// By `host:port`. Addresses come from node records, which bounds them.
 static RUNNING_LOOKUPS: Mutex<BTreeMap<String, Lookup>> = Mutex::new(BTreeMap::new());
+
+/// By host name, with the start of its last look-up. Node records bound the names.
+static KNOWN_HOSTS: Mutex<BTreeMap<String, (Instant, Vec<SocketAddr>)>> =
+    Mutex::new(BTreeMap::new());
 
 /// Resolves `host:port`, and may block its thread.
 pub type NameLookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
@@ -30,10 +42,32 @@ pub(crate) async fn resolve_address(
     address: &str,
     look_up: NameLookup,
 ) -> io::Result<Vec<SocketAddr>> {
-    match address.parse() {
-        Ok(address) => Ok(vec![address]),
-        Err(_) => share_lookup(address, look_up).await,
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
     }
+    let Some((mut known, is_due)) = find_known_addresses(address, Instant::now()) else {
+        return share_lookup(address, look_up).await;
+    };
+    if is_due
+        && let Ok(Ok(addresses)) = timeout(REFRESH_TIMEOUT, share_lookup(address, look_up)).await
+    {
+        known = addresses;
+    }
+    Ok(known)
+}
+
+/// Also returns whether this caller has to look the name up again.
+fn find_known_addresses(address: &str, now: Instant) -> Option<(Vec<SocketAddr>, bool)> {
+    let (name, port) = address.rsplit_once(':')?;
+    let (port, mut hosts) = (port.parse().ok()?, KNOWN_HOSTS.lock());
+    let (looked_up_at, addresses) = hosts.get_mut(name)?;
+    let is_due = now >= *looked_up_at + REFRESH_INTERVAL;
+    if is_due {
+        *looked_up_at = now;
+    }
+    let mut addresses = addresses.clone();
+    addresses.iter_mut().for_each(|address| address.set_port(port));
+    Some((addresses, is_due))
 }
 
 async fn share_lookup(
@@ -46,6 +80,9 @@ async fn share_lookup(
             let address = entry.key().clone();
             thread::Builder::new().name("resolver".to_owned()).spawn(move || {
                 let result = look_up(&address);
+                if let (Ok(addresses), Some((name, _))) = (&result, address.rsplit_once(':')) {
+                    KNOWN_HOSTS.lock().insert(name.to_owned(), (Instant::now(), addresses.clone()));
+                }
                 let lookup = RUNNING_LOOKUPS.lock().remove(&address);
                 _ = lookup.expect("only this thread removes its entry").set(result);
             })?;
@@ -60,9 +97,6 @@ async fn share_lookup(
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
     use std::sync::{OnceLock, mpsc};
-    use std::time::Duration;
-
-    use tokio::time::timeout;
 
     use super::*;
     use crate::Host;
@@ -83,6 +117,22 @@ mod tests {
                 .unwrap()
                 .unwrap();
         });
+    }
+
+    #[tokio::test]
+    async fn all_ports_of_a_host_share_its_addresses_which_outlast_a_failed_lookup() {
+        let get_addresses = |port| vec![SocketAddr::from(([192, 0, 2, 1], port))];
+        let look_up: NameLookup = |_| Ok(vec![SocketAddr::from(([192, 0, 2, 1], 1))]);
+        let fail_lookup: NameLookup = |_| Err(io::ErrorKind::TimedOut.into());
+        resolve_address("cached.test:1", fail_lookup).await.unwrap_err();
+        assert_eq!(resolve_address("cached.test:1", look_up).await.unwrap(), get_addresses(1));
+        assert_eq!(resolve_address("cached.test:2", fail_lookup).await.unwrap(), get_addresses(2));
+
+        let later = Instant::now() + REFRESH_INTERVAL;
+        let is_due = || find_known_addresses("cached.test:3", later).unwrap().1;
+        assert_eq!([is_due(), is_due()], [true, false]);
+        KNOWN_HOSTS.lock().get_mut("cached.test").unwrap().0 = Instant::now() - REFRESH_INTERVAL;
+        assert_eq!(resolve_address("cached.test:3", fail_lookup).await.unwrap(), get_addresses(3));
     }
 
     #[tokio::test]

@@ -6,13 +6,15 @@
 //!
 //! A call whose replica is suspected, because it has not answered a ping, stays pending there while a
 //! copy searches the other replicas. So a wrong suspicion costs only redirects.
+//!
+//! A node that calls thousands of groups gives them one [`SearchBudget`], and tells them of new leaders.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
-use buttonwood_runtime::BoxFuture;
+use buttonwood_runtime::{BoxFuture, Host, RateLimiter};
 use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -25,9 +27,30 @@ const CONNECT_WAIT: Duration = Duration::from_millis(25);
 /// A replica that holds a probe this long without a redirect is taken to lead, so that a long poll
 /// does not block the other calls.
 const PROBE_WAIT: Duration = Duration::from_millis(100);
-/// An idle connection is not monitored, so its peer may have gone silent. After this long without a
-/// call, new connections tell that within `CONNECT_WAIT` instead of a ping timeout.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
+/// A connection is closed after this long without a call. A firewall may forget an idle one, and only the ping
+/// timeout would tell that.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
+/// In the units of a [`SearchBudget`], on a host without congestion.
+const DIAL_COST: u64 = 10;
+
+/// Bounds how fast the searches that share it dial replicas that nothing names as the leader. Under overload
+/// every leader is late, and each search would otherwise add two handshakes to the load.
+#[derive(Clone)]
+pub struct SearchBudget(Arc<Mutex<RateLimiter>>);
+
+impl SearchBudget {
+    /// Both limits are divided by the host's congestion factor.
+    pub fn new(dials_per_second: u64, burst: u64) -> Self {
+        let limiter =
+            RateLimiter::new(dials_per_second * DIAL_COST, burst * DIAL_COST, Instant::now());
+        Self(Arc::new(Mutex::new(limiter)))
+    }
+
+    fn try_charge_dial(&self, host: &Host) -> bool {
+        let cost = host.stretch_interval(Duration::from_millis(DIAL_COST)).as_millis() as u64;
+        self.0.lock().try_take(cost, Instant::now())
+    }
+}
 
 /// Clones share their connections and their search.
 pub struct GroupClient<S: LeaderService>(Arc<Shared<S>>);
@@ -40,7 +63,9 @@ struct Shared<S: LeaderService> {
     /// Held by the call that probes.
     probe_lock: tokio::sync::Mutex<()>,
     search: Mutex<LeaderSearch>,
-    last_call_time: Mutex<Instant>,
+    search_budget: OnceLock<SearchBudget>,
+    /// When each replica was last dialed or called, if that was recent.
+    use_times: Mutex<[Option<Instant>; REPLICA_COUNT as usize]>,
     /// Each replica's latest failure since the last success.
     failures: Mutex<[Option<String>; REPLICA_COUNT as usize]>,
 }
@@ -77,7 +102,8 @@ impl<S: LeaderService> GroupClient<S> {
             leader: watch::Sender::new(None),
             probe_lock: tokio::sync::Mutex::new(()),
             search: Mutex::new(LeaderSearch::new(Instant::now())),
-            last_call_time: Mutex::new(Instant::now()),
+            search_budget: OnceLock::new(),
+            use_times: Mutex::default(),
             failures: Mutex::default(),
         }))
     }
@@ -87,12 +113,31 @@ impl<S: LeaderService> GroupClient<S> {
         self.0.search.lock().set_next_index(index);
     }
 
+    /// Sends further calls, and those that are searching, to replica `index`. A wrong hint costs a redirect.
+    pub fn set_leader_hint(&self, index: u8) {
+        self.record_leader(index % REPLICA_COUNT);
+    }
+
+    /// Only the first call has an effect.
+    pub fn set_search_budget(&self, budget: SearchBudget) {
+        _ = self.0.search_budget.set(budget);
+    }
+
+    /// Closes the connections that no call has used for a minute, such as those of an earlier search.
+    pub fn close_idle_connections(&self) {
+        for (time, replica) in self.0.use_times.lock().iter_mut().zip(&self.0.replicas) {
+            if time.take_if(|time| time.elapsed() > MAX_IDLE_TIME).is_some() {
+                replica.close_unused_connection();
+            }
+        }
+    }
+
     /// Adds `delay` between the rounds of a search, for a group that has thousands of callers.
     pub fn set_search_delay(&self, delay: Duration) {
         self.0.search.lock().added_interval = delay;
     }
 
-    /// Returns the index of the replica believed to lead. Only calls update it.
+    /// Returns the index of the replica believed to lead. Only calls and hints update it.
     pub fn find_leader_hint(&self) -> Option<u8> {
         *self.0.leader.borrow()
     }
@@ -105,10 +150,7 @@ impl<S: LeaderService> GroupClient<S> {
         request: &S::Request,
         timeout: Duration,
     ) -> Result<S::Response, TransportError> {
-        let now = Instant::now();
-        if now > std::mem::replace(&mut *self.0.last_call_time.lock(), now) + MAX_IDLE_TIME {
-            self.0.replicas.iter().for_each(RpcClient::close_unused_connection);
-        }
+        self.close_idle_connections();
         let mut last_redirect = None;
         let result = tokio::time::timeout(timeout, self.retry_call(request, &mut last_redirect));
         result.await.unwrap_or_else(|_| {
@@ -212,11 +254,17 @@ impl<S: LeaderService> GroupClient<S> {
                     if self.find_leader_hint().is_some() {
                         continue;
                     }
-                    (self.wait_for_candidate().await, Some(probe_guard))
+                    tokio::select! {
+                        biased;
+                        _ = leader.wait_for(Option::is_some) => continue,
+                        index = self.wait_for_candidate() => (index, Some(probe_guard)),
+                    }
                 }
             };
             let replica = &self.0.replicas[usize::from(index)];
-            match timeout(CONNECT_WAIT, replica.connect()).await {
+            self.0.use_times.lock()[usize::from(index)] = Some(Instant::now());
+            let connect_wait = self.0.endpoint.get_host().stretch_interval(CONNECT_WAIT);
+            match timeout(connect_wait, replica.connect()).await {
                 Ok(Ok(())) if *replica.watch_suspicion().borrow() => {
                     let cause = format!("{} has not answered a ping", replica.get_node_id());
                     self.record_failure(index, None, cause);
@@ -233,14 +281,23 @@ impl<S: LeaderService> GroupClient<S> {
             let (host, now) = (self.0.endpoint.get_host(), Instant::now());
             let choice = self.0.search.lock().choose_replica(now, host.get_random_u64());
             match choice {
-                Ok(index) => return index,
+                Ok(index) if self.may_dial(index) => return index,
+                Ok(_) => {}
                 Err(next_round_time) => sleep(host.stretch_interval(next_round_time - now)).await,
             }
         }
     }
 
+    /// A replica that was dialed recently needs no further handshake, unless it is down, which costs none either.
+    fn may_dial(&self, index: u8) -> bool {
+        let is_free = self.0.use_times.lock()[usize::from(index)].is_some()
+            || self.0.search.lock().is_named(index);
+        let host = self.0.endpoint.get_host();
+        is_free || self.0.search_budget.get().is_none_or(|budget| budget.try_charge_dial(host))
+    }
+
     fn record_leader(&self, index: u8) {
-        self.0.search.lock().record_success();
+        self.0.search.lock().record_success(index);
         *self.0.failures.lock() = Default::default();
         self.0.leader.send_if_modified(|hint| hint.replace(index) != Some(index));
     }

@@ -21,6 +21,8 @@ const SLOW_ROUND_INTERVAL: Duration = Duration::from_millis(300);
 pub(crate) struct LeaderSearch {
     next_index: u8,
     is_tried: [bool; REPLICA_COUNT as usize],
+    /// The last leader or first candidate, and those that a redirect has named since.
+    is_named: [bool; REPLICA_COUNT as usize],
     next_round_time: Instant,
     failed_round_count: u32,
     /// Until [`MAX_FAST_ROUNDS`].
@@ -34,6 +36,7 @@ impl LeaderSearch {
         Self {
             next_index: 0,
             is_tried,
+            is_named: Default::default(),
             next_round_time: now,
             failed_round_count: 0,
             round_interval: ROUND_INTERVAL,
@@ -66,14 +69,22 @@ impl LeaderSearch {
     pub fn record_failure(&mut self, index: u8, leader: Option<u8>) {
         let leader = leader.filter(|leader| *leader < REPLICA_COUNT && *leader != index);
         self.next_index = leader.unwrap_or((index + 1) % REPLICA_COUNT);
+        self.is_named[usize::from(self.next_index)] |= leader.is_some();
     }
 
     pub fn set_next_index(&mut self, index: u8) {
         self.next_index = index % REPLICA_COUNT;
+        self.is_named = std::array::from_fn(|other| other == usize::from(self.next_index));
     }
 
-    /// Ends the round.
-    pub fn record_success(&mut self) {
+    /// Returns whether there is a reason to take replica `index` for the leader.
+    pub fn is_named(&self, index: u8) -> bool {
+        self.is_named[usize::from(index)]
+    }
+
+    /// Ends the round, because replica `index` leads.
+    pub fn record_success(&mut self, index: u8) {
+        self.set_next_index(index);
         self.is_tried.fill(true);
         (self.failed_round_count, self.round_interval) = (0, HANDOVER_ROUND_INTERVAL);
     }
@@ -100,7 +111,7 @@ mod tests {
     fn first_rounds_after_the_loss_of_a_known_leader_are_shorter() {
         let mut now = Instant::now();
         let mut search = LeaderSearch::new(now);
-        search.record_success();
+        search.record_success(0);
         let intervals = [(); 12].map(|()| {
             let next_time = (0..).find_map(|_| search.choose_replica(now, 0).err()).unwrap();
             next_time - std::mem::replace(&mut now, next_time)

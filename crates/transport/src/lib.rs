@@ -34,7 +34,7 @@ pub use channel::{Incoming, Receiver, Sender};
 pub use directory::{Directory, RecordScope};
 pub use endpoint::Endpoint;
 pub use error::{Refusal, TransportError};
-pub use group_client::GroupClient;
+pub use group_client::{GroupClient, SearchBudget};
 pub use inline_channel::InlineChannel;
 pub use progress::TransferProgress;
 pub use rpc_client::RpcClient;

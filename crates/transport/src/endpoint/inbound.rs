@@ -20,6 +20,8 @@ use crate::{Refusal, Service, TransportError};
 /// Authenticated connections that a service has not taken yet.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
 
+pub(super) type ClientObserver = Arc<dyn Fn(NodeId) + Send + Sync>;
+
 #[derive(Clone)]
 pub(super) struct Registration {
     is_allowed: fn(NodeId, NodeId) -> bool,
@@ -65,6 +67,11 @@ impl Endpoint {
         };
         self.0.services.lock().insert(S::ID, registration);
         receiver
+    }
+
+    /// Calls `observe`, which must not wait, with the client of each connection to `S` that is admitted.
+    pub fn observe_clients<S: Service>(&self, observe: impl Fn(NodeId) + Send + Sync + 'static) {
+        self.0.client_observers.lock().insert(S::ID, Arc::new(observe));
     }
 
     async fn run_listener(self, listener: Listener) {
@@ -129,6 +136,10 @@ impl Endpoint {
         let queue = Arc::new(SendQueue::new(peer.node, service.send_queue_bytes));
         let direction = Direction::Inbound { service_id, max_connections: service.max_connections };
         self.track_connection(&peer, direction, &queue)?;
+        let observer = self.0.client_observers.lock().get(&service_id).cloned();
+        if let Some(observe) = observer {
+            observe(peer.node);
+        }
         Ok(Admission { peer, queue, slot })
     }
 }

@@ -47,6 +47,8 @@ struct Shared {
     key_rotations: Mutex<Arc<[RegistryUpdate]>>,
     aggregator_keys: Mutex<Arc<[PublicKey]>>,
     services: Mutex<BTreeMap<u8, Registration>>,
+    /// By service id.
+    client_observers: Mutex<BTreeMap<u8, inbound::ClientObserver>>,
     connections: Arc<ConnectionTable>,
     health: Arc<PeerHealth>,
     listeners: Mutex<JoinSet<()>>,
@@ -76,6 +78,7 @@ impl Endpoint {
             key_rotations: Mutex::default(),
             aggregator_keys: Mutex::default(),
             services: Mutex::default(),
+            client_observers: Mutex::default(),
             connections,
             health: Arc::default(),
             listeners: Mutex::default(),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use buttonwood_protocol::GroupId;
 use buttonwood_transport::testing::list_replicas;
-use buttonwood_transport::{GroupClient, LeaderService, Redirect};
+use buttonwood_transport::{GroupClient, LeaderService, Redirect, SearchBudget};
 use tokio::task::JoinSet;
 
 use super::*;
@@ -115,12 +115,12 @@ async fn call_after_an_idle_time_reconnects_unless_another_call_waits() {
         *proxy.connection_count.borrow()
     };
     assert_eq!(count_connections_after(0).await, 1);
-    assert_eq!(count_connections_after(1).await, 1);
-    assert_eq!(count_connections_after(20).await, 2);
+    assert_eq!(count_connections_after(20).await, 1);
+    assert_eq!(count_connections_after(70).await, 2);
     tokio::select! {
         biased;
-        result = group.client.call(&true, LONG_TIMEOUT) => panic!("the poll returned {result:?}"),
-        connection_count = count_connections_after(20) => assert_eq!(connection_count, 2),
+        result = group.client.call(&true, 3 * LONG_TIMEOUT) => panic!("the poll returned {result:?}"),
+        connection_count = count_connections_after(70) => assert_eq!(connection_count, 2),
     }
 }
 
@@ -173,4 +173,26 @@ async fn timeout_returns_the_last_redirect_or_each_cause() {
     let message = client.call(&false, timeout).await.unwrap_err().to_string();
     assert!(message.starts_with("no leader of aggregator answered within 1s"), "{message}");
     assert!(message.contains("aggregator-replica-0"), "{message}");
+}
+
+/// As after a lost zone: every group's known leader is gone, and the next ones are announced later.
+#[tokio::test]
+async fn searches_that_have_used_up_their_budget_dial_no_further_replica_until_a_hint() {
+    let group = Group::start(Some(1)).await;
+    let proxy = Proxy::start(&group.client_endpoint, group.replicas[1].get_node_id()).await;
+    group.replicas[0].close().await;
+    let (budget, started_at) = (SearchBudget::new(1, 1), tokio::time::Instant::now());
+    let clients = [(); 4].map(|()| {
+        let client = GroupClient::<LeaderIndex>::new(&group.client_endpoint, GroupId::Aggregator);
+        client.set_search_budget(budget.clone());
+        client.set_leader_hint(0);
+        client
+    });
+    let call = |client: GroupClient<_>| async move { client.call(&false, LONG_TIMEOUT).await };
+    let calls = clients.iter().cloned().map(call).collect::<JoinSet<_>>();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let dial_count = *proxy.connection_count.borrow() as u64;
+    assert!(dial_count <= 1 + started_at.elapsed().as_secs(), "dial_count={dial_count}");
+    clients.iter().for_each(|client| client.set_leader_hint(1));
+    assert_eq!(calls.join_all().await, [const { Ok(Ok(1)) }; 4]);
 }
