@@ -126,13 +126,21 @@ impl Placer<'_> {
         // weight that it takes over.
         let mut followed_weights = vec![vec![0.0; host_count]; host_count];
         let mut failover_weights = followed_weights.clone();
+        // The cost of each host's replicas of busy chains. Hosts without a hub node have the least load,
+        // and by that alone they would follow all the busiest chains, which two slow ones would then delay.
+        let mut busy_loads = vec![0.0; host_count];
+        for &(chain, weight) in chains.iter().filter(|(_, weight)| *weight > 1.0) {
+            busy_loads[self.host_indexes[&get_replica(chain, 0)]] += compute_sequencer_cost(weight);
+        }
         for &(chain, weight) in chains {
             let leader = self.host_indexes[&get_replica(chain, 0)];
             let (followed, failover) =
                 (&mut followed_weights[leader], &mut failover_weights[leader]);
             let mut group = vec![leader];
             for _ in 1..REPLICA_COUNT {
-                let get_load = |host| self.loads[host] + SEQUENCER_COST * (followed[host] + weight);
+                let loads = if weight > 1.0 { &busy_loads } else { &self.loads };
+                let get_load =
+                    |host: usize| loads[host] + SEQUENCER_COST * (followed[host] + weight);
                 group.push(self.choose_host(HostRole::Chain, &group, get_load));
             }
             let get_share = |host: usize| (failover[host] + weight) / self.get_core_count(host);
@@ -140,6 +148,7 @@ impl Placer<'_> {
             failover[group[1]] += weight;
             for (&host, rank) in group.iter().zip(0..).skip(1) {
                 followed[host] += weight;
+                busy_loads[host] += SEQUENCER_COST * weight;
                 self.assign_node(get_replica(chain, rank), host, weight);
             }
         }
@@ -288,6 +297,16 @@ mod tests {
         for (node, _) in others.filter(|(_, host)| **host == heavy_host) {
             assert_eq!(HostRole::from_node(*node), HostRole::Checker);
         }
+    }
+
+    #[test]
+    fn followers_of_the_busiest_chains_share_no_host() {
+        let mut topology = build_topology(24, 3, 4_000);
+        for (chain, weight) in topology.spec.chains.iter_mut().zip([14, 24, 4, 3, 2, 2]) {
+            chain.weight = weight;
+        }
+        let hosts = list_groups(&topology)[..4].concat();
+        assert_eq!(count_by_host(24, hosts.into_iter()).into_iter().max(), Some(1));
     }
 
     #[test]
