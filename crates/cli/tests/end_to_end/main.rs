@@ -44,5 +44,7 @@ mod shared_resources;
 mod statements;
 mod stopped_chains;
 mod three_chains;
+#[cfg(target_os = "linux")]
+mod tutorial;
 mod wallet_errors;
 mod wallets;
