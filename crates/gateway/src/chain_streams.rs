@@ -30,6 +30,8 @@ const SPACING_PER_BATCH: Duration = Duration::from_millis(2);
 const MAX_FAST_CHAIN_BATCH_COUNT: u64 = 9;
 /// What each batch beyond those adds as well.
 const EXTRA_SPACING_PER_BATCH: Duration = Duration::from_millis(12);
+/// On a busy host, a chain gets at most this many batches of writes, and of waits, in an epoch interval.
+const BATCHES_PER_EPOCH_INTERVAL: u32 = 4;
 /// A batch of this size, about 512 withdrawals, leaves at once, so that spacing never limits throughput.
 const FULL_BATCH_BYTES: usize = 96 << 10;
 
@@ -179,12 +181,14 @@ impl Route {
     }
 
     /// A batch before an answered one waits for its own clients' turn, so it does not slow the others.
-    fn compute_spacing(&self, lane: Lane) -> Duration {
+    fn compute_spacing(&self, lane: Lane, epoch_interval: Duration) -> Duration {
         let count = self.batch_count.min(self.last_number - self.last_answered_number);
         let count_beyond = |limit| count.saturating_sub(limit).min(u16::MAX.into()) as u32;
         let spacing = SPACING_PER_BATCH * count_beyond(UNSPACED_BATCH_COUNT)
             + EXTRA_SPACING_PER_BATCH * count_beyond(MAX_FAST_CHAIN_BATCH_COUNT);
-        spacing.min(lane.get_max_spacing())
+        let is_paced = lane != Lane::Reads && count > 0;
+        let min_spacing = epoch_interval * u32::from(is_paced) / BATCHES_PER_EPOCH_INTERVAL;
+        spacing.max(min_spacing).min(lane.get_max_spacing())
     }
 
     /// Returns the call's interest in its batch, and the batch to start, which is counted already.
@@ -192,10 +196,11 @@ impl Route {
         &mut self,
         lane: Lane,
         (call, byte_count): (QueuedCall, usize),
+        epoch_interval: Duration,
         now: Instant,
     ) -> (watch::Receiver<()>, Option<ScheduledBatch>) {
         let has_task = self.open_batch.is_some();
-        let send_time = self.send_time + self.compute_spacing(lane);
+        let send_time = self.send_time + self.compute_spacing(lane, epoch_interval);
         let open = self.open_batch.get_or_insert_default();
         open.add_call(call, byte_count);
         let interest = open.interest.subscribe();
@@ -319,14 +324,16 @@ impl ChainStreams {
     /// Each batch is a task of its own, so that a slow reader never suspends it midway.
     fn queue_call(&self, key: RouteKey, call: QueuedCall) -> watch::Receiver<()> {
         let (byte_count, now) = (measure_encoding(&call.call), Instant::now());
+        let gateway = self.gateway.upgrade().expect("the gateway owns its streams");
+        let host = gateway.backend.get_hub_context().map(|context| context.get_host());
+        let epoch_interval = host.map_or(Duration::ZERO, |host| host.get_load().epoch_interval);
         let mut routes = self.routes.lock();
         let route = routes.entry(key).or_insert_with(|| Route::new(now));
-        let (interest, scheduled) = route.add_call(key.1, (call, byte_count), now);
+        let (interest, scheduled) = route.add_call(key.1, (call, byte_count), epoch_interval, now);
         let number = route.last_number;
         // A runtime that is stopping drops a task at once, and its guard takes the lock.
         drop(routes);
         if let Some(scheduled) = scheduled {
-            let gateway = self.gateway.upgrade().expect("the gateway owns its streams");
             self.runtime.spawn(BatchGuard { gateway, key, number }.run_batch(scheduled));
         }
         interest
@@ -354,7 +361,7 @@ mod tests {
                 recipient: Recipient::Caller(oneshot::channel().0),
             };
             let now = start + Duration::from_millis(time_ms);
-            match route.add_call(lane, (call, byte_count), now).1 {
+            match route.add_call(lane, (call, byte_count), Duration::ZERO, now).1 {
                 Some(ScheduledBatch::Immediate(batch)) => format!("{} calls", batch.calls.len()),
                 Some(ScheduledBatch::Spaced(time)) => format!("at {:?}", time - start),
                 None => String::new(),
@@ -375,6 +382,15 @@ mod tests {
         let spacings = [9, 11, 1_000].map(|count| describe(count, Lane::Writes));
         assert_eq!(spacings, [["at 12ms"], ["at 40ms"], ["at 100ms"]]);
         assert_eq!(describe(1_000, Lane::Reads), ["at 4ms"]);
+    }
+
+    #[test]
+    fn busy_host_spaces_writes_and_waits_but_no_read_and_no_first_batch() {
+        let cases = [(1, Lane::Writes), (1, Lane::Waits), (1, Lane::Reads), (0, Lane::Writes)];
+        let spacings_ms = cases.map(|(count, lane)| {
+            build_route(count).compute_spacing(lane, Duration::from_millis(160)).as_millis()
+        });
+        assert_eq!(spacings_ms, [40, 40, 0, 0]);
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! A sequencer has to decrypt and decode a call before it can refuse it, on the thread that limits its
 //! throughput. So its refusal grants the gateway credit for the items that it has accepted, and the gateway
-//! refuses the excess itself. Each answer grants a little more. See `journal/overload-bounds-in-time.md`.
+//! refuses the excess itself until the refusal's retry delay has passed. A limit that lasted longer would
+//! hold back a chain that has become faster. See `journal/overload-bounds-in-time.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,11 +12,12 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ChainReply, ClientId};
 use buttonwood_protocol::ChainId;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// So that a gateway with few calls keeps a share beside one with many.
 const MIN_LIMIT: usize = 64;
-/// The limit grows by one for this many items that the chain has answered.
-const ITEMS_PER_INCREASE: usize = 4;
+/// Bounds a retry delay that a chain reports.
+const MAX_LIMIT_DURATION: Duration = Duration::from_secs(2);
 
 /// Holds only the chains that have items in flight.
 #[derive(Default)]
@@ -26,16 +28,22 @@ struct Credit {
     item_count: usize,
     /// Holds only nonzero counts.
     client_item_counts: BTreeMap<ClientId, usize>,
-    /// In quarters of an item, with the retry delay of the last refusal. `None` until the chain refuses.
-    limit: Option<(usize, Duration)>,
+    /// `None` until the chain refuses.
+    limit: Option<Limit>,
+}
+
+#[derive(Clone, Copy)]
+struct Limit {
+    item_count: usize,
+    retry_delay: Duration,
+    expires_at: Instant,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) enum CallOutcome {
-    Answered,
     /// The chain's queue was full, and its refusal had this retry delay.
     Overloaded(Duration),
-    Failed,
+    Other,
 }
 
 impl CallOutcome {
@@ -50,8 +58,7 @@ impl CallOutcome {
         };
         match error {
             Some(error) if error.is_chain_overloaded => Self::Overloaded(error.get_retry_delay()),
-            _ if reply.is_ok() => Self::Answered,
-            _ => Self::Failed,
+            _ => Self::Other,
         }
     }
 }
@@ -66,8 +73,8 @@ impl Credits {
     ) -> Result<(), ApiError> {
         let mut credits = self.0.lock();
         let credit = credits.entry(chain).or_default();
-        if let Some((limit, retry_delay)) = credit.limit {
-            let limit = limit / ITEMS_PER_INCREASE;
+        credit.limit.take_if(|limit| limit.expires_at <= Instant::now());
+        if let Some(Limit { item_count: limit, retry_delay, .. }) = credit.limit {
             let own_count = credit.client_item_counts.get(&client).copied().unwrap_or(0);
             let client_count = credit.client_item_counts.len() + usize::from(own_count == 0);
             if credit.item_count >= limit && own_count + item_count > limit / client_count {
@@ -95,14 +102,10 @@ impl Credits {
             credit.client_item_counts.remove(&client);
         }
         credit.item_count -= item_count;
-        match (outcome, &mut credit.limit) {
-            (CallOutcome::Overloaded(retry_delay), limit) => {
-                let accepted = credit.item_count.max(MIN_LIMIT) * ITEMS_PER_INCREASE;
-                *limit =
-                    Some((limit.map_or(accepted, |(limit, _)| limit.min(accepted)), retry_delay));
-            }
-            (CallOutcome::Answered, Some((limit, _))) => *limit = limit.saturating_add(item_count),
-            _ => {}
+        if let CallOutcome::Overloaded(retry_delay) = outcome {
+            let expires_at = Instant::now() + retry_delay.min(MAX_LIMIT_DURATION);
+            let item_count = credit.item_count.max(MIN_LIMIT);
+            credit.limit = Some(Limit { item_count, retry_delay, expires_at });
         }
         if credit.item_count == 0 {
             credits.remove(&chain);
@@ -124,23 +127,24 @@ mod tests {
         (0..100).take_while(|_| credits.try_take_items(pair, 1_000).is_ok()).count()
     }
 
-    #[test]
-    fn refusal_limits_the_items_to_those_in_flight_and_answers_raise_the_limit() {
+    #[tokio::test(start_paused = true)]
+    async fn refusal_limits_the_items_to_those_in_flight_for_its_retry_delay() {
         let credits = Credits::default();
         assert_eq!(count_admitted_calls(&credits, PAIR), 100);
         credits.return_items(PAIR, 60_000, OVERLOADED);
         let error = credits.try_take_items(PAIR, 1).unwrap_err();
         assert_eq!((error.retry_after_ms, error.is_server_overloaded), (700, false));
-        credits.return_items(PAIR, 8_000, CallOutcome::Failed);
+        credits.return_items(PAIR, 8_000, CallOutcome::Other);
+        tokio::time::advance(Duration::from_millis(699)).await;
         assert_eq!(count_admitted_calls(&credits, PAIR), 8);
-        credits.return_items(PAIR, 8_000, CallOutcome::Answered);
-        assert_eq!(count_admitted_calls(&credits, PAIR), 10);
-        credits.return_items(PAIR, 42_000, CallOutcome::Failed);
+        tokio::time::advance(Duration::from_millis(1)).await;
+        assert_eq!(count_admitted_calls(&credits, PAIR), 100);
+        credits.return_items(PAIR, 140_000, CallOutcome::Other);
         assert!(credits.0.lock().is_empty());
     }
 
-    #[test]
-    fn flood_leaves_another_client_its_share_and_another_chain_everything() {
+    #[tokio::test(start_paused = true)]
+    async fn flood_leaves_another_client_its_share_and_another_chain_everything() {
         let credits = Credits::default();
         count_admitted_calls(&credits, PAIR);
         credits.return_items(PAIR, 60_000, OVERLOADED);
@@ -148,8 +152,8 @@ mod tests {
         assert_eq!(count_admitted_calls(&credits, (ClientId(0), ChainId(1))), 100);
     }
 
-    #[test]
-    fn many_small_clients_share_one_limit() {
+    #[tokio::test(start_paused = true)]
+    async fn many_small_clients_share_one_limit() {
         let credits = Credits::default();
         let take_item =
             |client: &u64| credits.try_take_items((ClientId(*client), ChainId(0)), 1).is_ok();

@@ -3,6 +3,7 @@
 use std::{fs, io};
 
 use anyhow::ensure;
+use buttonwood_runtime::HostMeter;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -88,9 +89,13 @@ pub(crate) fn pin_thread(thread: Option<Pid>, cores: &[usize]) -> rustix::io::Re
 }
 
 /// Moves every thread of this process to `cores`. Later threads inherit them.
-pub fn pin_process(cores: &[usize]) -> io::Result<()> {
+/// A thread that measures the host moves to `node_cores` instead, because the nodes read its measure.
+pub fn pin_process(cores: &[usize], node_cores: &[usize]) -> io::Result<()> {
     for entry in fs::read_dir("/proc/self/task")? {
-        let id = entry?.file_name().to_str().and_then(|name| name.parse().ok());
+        let entry = entry?;
+        let name = fs::read_to_string(entry.path().join("comm")).unwrap_or_default();
+        let cores = if name.trim_end() == HostMeter::THREAD_NAME { node_cores } else { cores };
+        let id = entry.file_name().to_str().and_then(|name| name.parse().ok());
         match pin_thread(id.and_then(Pid::from_raw), cores) {
             Ok(()) | Err(rustix::io::Errno::SRCH) => {}
             Err(error) => return Err(error.into()),

@@ -40,6 +40,7 @@ const FIRST_LOCAL_ID: u64 = 0xff00 << 48;
 /// The low bits of a local id number a server's connections.
 const CONNECTION_NUMBER_BITS: u32 = 39;
 
+const ANSWERS_PER_RATE_UPDATE: u64 = 64;
 /// A held refusal takes a few KiB.
 const MAX_HELD_REFUSALS: usize = 1 << 17;
 /// A quarter of a connection's streams, so that its calls to other chains pass.
@@ -254,7 +255,10 @@ impl Peer {
     }
 
     pub fn count_answer(&self) {
-        self.clients.answer_count.fetch_add(1, Ordering::Relaxed);
+        let answer_count = self.clients.answer_count.fetch_add(1, Ordering::Relaxed);
+        if answer_count.is_multiple_of(ANSWERS_PER_RATE_UPDATE) {
+            self.clients.refusal_pacer.lock().update_rate(answer_count, Instant::now());
+        }
     }
 
     /// Waits until a refusal of `client` may leave. A proxy may need a connection for each held one.

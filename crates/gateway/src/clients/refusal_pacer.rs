@@ -43,13 +43,9 @@ impl RefusalPacer {
         }
     }
 
-    /// Returns how long to hold a refusal of `client`. The server has sent `answer_count` other responses.
-    pub fn schedule_refusal(
-        &mut self,
-        client: ClientId,
-        answer_count: u64,
-        now: Instant,
-    ) -> Duration {
+    /// Takes in that the server has sent `answer_count` other responses. Without regular calls, the first
+    /// refusals of an overload would leave at the mean rate since the previous one.
+    pub fn update_rate(&mut self, answer_count: u64, now: Instant) {
         let (window_time, window_count) =
             (now - self.window_start.0, answer_count.saturating_sub(self.window_start.1));
         if window_time >= MIN_RATE_WINDOW {
@@ -58,6 +54,16 @@ impl RefusalPacer {
             (self.refusal_interval, self.window_start) =
                 (Duration::from_secs(1).div_f64(rate), (now, answer_count));
         }
+    }
+
+    /// Returns how long to hold a refusal of `client`. The server has sent `answer_count` other responses.
+    pub fn schedule_refusal(
+        &mut self,
+        client: ClientId,
+        answer_count: u64,
+        now: Instant,
+    ) -> Duration {
+        self.update_rate(answer_count, now);
         if self.own_refusals.try_take(client, SECONDS_PER_OWN_REFUSAL, now) {
             return Duration::ZERO;
         }

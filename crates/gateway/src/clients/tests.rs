@@ -91,3 +91,18 @@ fn only_local_connections_are_distinct_between_servers() {
     assert_eq!(count_distinct_ids("192.0.2.1"), 1);
     assert_eq!(count_distinct_ids("2001:db8::1"), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_refusals_after_a_long_idle_time_leave_at_the_recent_rate_of_answers() {
+    let peer = Clients::new(GatewaySettings::default()).admit_connection([10, 0, 0, 1].into());
+    let peer = peer.unwrap();
+    let client = peer.admit_request(&HeaderMap::new()).unwrap();
+    tokio::time::advance(Duration::from_secs(3_600)).await;
+    for _ in 0..30 {
+        (0..1_000).for_each(|_| peer.count_answer());
+        tokio::time::advance(Duration::from_millis(100)).await;
+    }
+    let started_at = Instant::now();
+    futures::future::join_all((0..2_000).map(|_| peer.hold_refusal(&client))).await;
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+}

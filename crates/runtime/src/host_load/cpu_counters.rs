@@ -137,6 +137,18 @@ impl CpuEstimator {
     }
 }
 
+/// Returns the fraction of the cores that was spare between two readings, or 1 if that is unknown.
+pub(super) fn compute_spare_fraction(
+    start: Option<CpuCounters>,
+    end: Option<CpuCounters>,
+    elapsed: Duration,
+) -> f64 {
+    let counters = start.zip(end).filter(|(start, end)| start.core_count == end.core_count);
+    let load = counters.map(|(start, end)| compute_load(start, end, elapsed)).unwrap_or_default();
+    // `min` also replaces a NaN.
+    f64::from(load.spare_cores / load.cores).min(1.0)
+}
+
 fn compute_load(start: CpuCounters, end: CpuCounters, elapsed: Duration) -> HostLoad {
     let subtract = |get: fn(&CpuCounters) -> u64| get(&end).saturating_sub(get(&start)) as f64;
     let (busy, spare, steal) = (

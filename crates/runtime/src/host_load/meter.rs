@@ -8,8 +8,9 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
-use super::cpu_counters::{CpuCounters, CpuEstimator};
+use super::cpu_counters::{CpuCounters, CpuEstimator, compute_spare_fraction};
 use super::delay::DelayEstimator;
+use super::epoch_interval::{EpochIntervalController, IntervalSample};
 use super::page::PAGE_BYTES;
 use super::run_queue::sample_thread_if_due;
 use super::{HostLoad, HostPage, SAMPLE_INTERVAL, compute_decay};
@@ -19,6 +20,9 @@ use super::{HostLoad, HostPage, SAMPLE_INTERVAL, compute_decay};
 const VARIABLE: &str = "BUTTONWOOD_HOST_PAGE";
 /// No multiple of a scheduler's tick, so that timers meet every phase of it.
 const TIMER_INTERVAL: Duration = Duration::from_micros(6_700);
+/// How often the epoch interval is updated while under `MAX_BUSY_SPARE_FRACTION` of the cores are spare.
+const BUSY_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_BUSY_SPARE_FRACTION: f32 = 0.8;
 
 /// Measures the cores and the cgroup of the thread that has started it, until it is dropped.
 pub struct HostMeter {
@@ -28,6 +32,8 @@ pub struct HostMeter {
 }
 
 impl HostMeter {
+    pub const THREAD_NAME: &str = "host-meter";
+
     pub fn start() -> io::Result<Self> {
         let file = create_shared_file()?;
         let page = match &file {
@@ -127,7 +133,9 @@ pub(super) fn read_clock_us(clock_id: libc::clockid_t) -> u64 {
 fn start_measuring(page: HostPage) -> io::Result<Arc<HostPage>> {
     let page = Arc::new(page);
     let weak_page = Arc::downgrade(&page);
-    thread::Builder::new().name("host-meter".to_owned()).spawn(move || run_meter(&weak_page))?;
+    thread::Builder::new()
+        .name(HostMeter::THREAD_NAME.to_owned())
+        .spawn(move || run_meter(&weak_page))?;
     Ok(page)
 }
 
@@ -136,7 +144,9 @@ fn run_meter(page: &Weak<HostPage>) {
         (<[DelayEstimator; 2]>::default(), CpuEstimator::default());
     let (started_at, mut sampled_at) = (Instant::now(), Instant::now());
     let mut node_cores = 0.0;
-    cpu.add_sample(CpuCounters::read(), Duration::ZERO);
+    let (mut counters, mut counters_read_at) = (CpuCounters::read(), Instant::now());
+    let mut controller = EpochIntervalController::new();
+    cpu.add_sample(counters, Duration::ZERO);
     loop {
         let due_time = Instant::now() + TIMER_INTERVAL;
         thread::sleep(TIMER_INTERVAL);
@@ -145,19 +155,31 @@ fn run_meter(page: &Weak<HostPage>) {
         let Some(page) = page.upgrade() else { return };
         page.set_time(now - started_at);
         let elapsed = now - sampled_at;
+        let (load, counters_age) = (page.get_load(), now - counters_read_at);
+        let is_busy = load.spare_cores < MAX_BUSY_SPARE_FRACTION * load.cores;
+        if elapsed >= SAMPLE_INTERVAL || is_busy && counters_age >= BUSY_SAMPLE_INTERVAL {
+            let previous = std::mem::replace(&mut counters, CpuCounters::read());
+            counters_read_at = now;
+            let spare_fraction = compute_spare_fraction(previous, counters, counters_age);
+            let epoch_count = page.take_epoch_count();
+            let sample = IntervalSample { elapsed: counters_age, spare_fraction, epoch_count };
+            controller.add_sample(sample, load);
+            page.publish_epoch_interval(controller.get_interval());
+        }
         if elapsed >= SAMPLE_INTERVAL {
             sampled_at = now;
             let (wait_time, wakeup_count) = page.take_waits();
             waits.record_waits(wait_time, wakeup_count);
             timers.finish_sample(elapsed);
             waits.finish_sample(elapsed);
-            cpu.add_sample(CpuCounters::read(), elapsed);
+            cpu.add_sample(counters, elapsed);
             page.decay_sync_times(elapsed);
             let sample_cores = page.take_node_cpu_time().div_duration_f32(elapsed);
             node_cores = sample_cores + (node_cores - sample_cores) * compute_decay(elapsed) as f32;
             let cpu_delay = timers.get_mean_delay().max(waits.get_mean_delay());
+            let epoch_interval = controller.get_interval();
             page.publish_load(
-                HostLoad { cpu_delay, node_cores, ..cpu.get_load() },
+                HostLoad { cpu_delay, node_cores, epoch_interval, ..cpu.get_load() },
                 timers.get_factor().max(waits.get_factor()),
             );
         }

@@ -5,6 +5,7 @@
 
 mod cpu_counters;
 mod delay;
+mod epoch_interval;
 mod meter;
 mod page;
 mod run_queue;
@@ -41,6 +42,9 @@ pub struct HostLoad {
     pub stolen_fraction: f32,
     /// Of the periods of the cgroup's quota.
     pub throttled_fraction: f32,
+    /// How long the host's sequencers collect items for an epoch, so that CPU stays spare. It follows the load
+    /// within a fraction of a second, and is 0 while over about 40% of the cores are spare.
+    pub epoch_interval: Duration,
 }
 
 /// Returns what remains of a sample's weight after `elapsed`.

@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use memmap2::{MmapOptions, MmapRaw};
 
+use super::epoch_interval::MAX_INTERVAL;
 use super::meter::read_clock_us;
 use super::{HostLoad, compute_decay};
 
@@ -39,6 +40,9 @@ struct Fields {
     node_cores: AtomicU64,
     stolen_fraction: AtomicU64,
     throttled_fraction: AtomicU64,
+    epoch_interval_us: AtomicU64,
+    /// The epochs that the sequencers have committed since the meter last took them.
+    epoch_count: AtomicU64,
     /// Weighted sums, to which the replicas add.
     sync_time_us: AtomicU64,
     sync_weight: AtomicU64,
@@ -103,6 +107,8 @@ impl HostPage {
             node_cores: load_number(&fields.node_cores) as f32,
             stolen_fraction: load_number(&fields.stolen_fraction) as f32,
             throttled_fraction: load_number(&fields.throttled_fraction) as f32,
+            epoch_interval: Duration::from_micros(fields.epoch_interval_us.load(Relaxed))
+                .min(MAX_INTERVAL),
         }
     }
 
@@ -125,6 +131,20 @@ impl HostPage {
         ] {
             field.store(value.to_bits(), Relaxed);
         }
+        self.publish_epoch_interval(load.epoch_interval);
+    }
+
+    pub(super) fn publish_epoch_interval(&self, interval: Duration) {
+        self.get_fields().epoch_interval_us.store(interval.as_micros() as u64, Relaxed);
+    }
+
+    /// Counts an epoch that a sequencer of this host has committed.
+    pub fn count_epoch(&self) {
+        self.get_fields().epoch_count.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn take_epoch_count(&self) -> u64 {
+        self.get_fields().epoch_count.swap(0, Relaxed)
     }
 
     pub fn record_sync_time(&self, duration: Duration) {

@@ -11,6 +11,7 @@ use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output,
     SignedOperation, TransferKind,
 };
+use buttonwood_runtime::HostLoad;
 use buttonwood_runtime::simulation::Failure;
 use buttonwood_simulation::{Client, Cluster, Configuration, Target, Task, Workload, get_token};
 use buttonwood_transport::RpcClient;
@@ -196,14 +197,17 @@ fn calls_that_an_overloaded_chain_sheds_execute_once_and_in_order_across_a_failo
         let cluster = &mut Cluster::start(Configuration::new(seed));
         let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
         let machines = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
+        // Odd seeds have the larger work limit of a host with spare CPU.
+        let load = HostLoad { cores: 1.0, spare_cores: (seed % 2) as f32, ..HostLoad::default() };
         for machine in &machines {
+            cluster.simulation.set_host_load(*machine, load);
             cluster.simulation.set_blocking_delay_ms(*machine, 200..=500);
         }
         let workload = Workload::start(cluster);
         let flood = cluster.spawn_task(NodeId::Operator, |client| async move {
             let client = &client;
-            let calls = (0..48).map(async |index| {
-                tokio::time::sleep(SECOND / 8 * index).await;
+            let calls = (0..96).map(async |index| {
+                tokio::time::sleep(SECOND / 16 * index).await;
                 let target = if index % 3 == 0 { Target::Leader } else { Target::Gateway };
                 // The larger call takes two jobs, of which the second can be shed.
                 submit_in_order(client, target, if index % 2 == 0 { 1_300 } else { 100 }).await

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use buttonwood_delivery::MAX_CREDIT_WINDOW;
+use buttonwood_delivery::BundleQueue;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::ChainId;
@@ -25,19 +25,20 @@ const BACKLOG_CHUNK_COUNT: u64 = 8;
 const DELIVERY_WEIGHT: i64 = 3;
 /// A standing queue holds the requests that the chain takes in this time.
 const QUEUE_DURATION: Duration = Duration::from_millis(750);
+/// A client with a backlog, such as a stream, may fill the queue up to this time. It delays another client
+/// by one quantum a round, and its late replies slow it down without any retry. With the work in flight,
+/// this stays far below a call's timeout.
+const BACKLOG_QUEUE_DURATION: Duration = Duration::from_secs(4);
 /// A queue that the chain has left behind for less time is a burst, whose service rate is not known yet.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
 /// The limits of a burst, and the least hard limits. The call budget bounds the memory of larger ones.
 const REQUEST_LIMITS: FairQueueLimits =
-    FairQueueLimits { per_key_cost: 32_768, total_cost: 65_536, quantum: 64 };
-/// Each source's two credit windows bound the total.
-const DELIVERY_LIMITS: FairQueueLimits =
-    FairQueueLimits { per_key_cost: 2 * MAX_CREDIT_WINDOW, total_cost: u64::MAX, quantum: 64 };
+    FairQueueLimits { per_key_cost: 65_536, total_cost: 131_072, quantum: 64 };
 
 pub struct Intake {
     chain: ChainId,
     requests: FairQueue<ClientId, Job>,
-    deliveries: FairQueue<ChainId, Job>,
+    deliveries: BundleQueue<Job>,
     request_rate: ServiceRate,
     /// When the later stages first had no room for a request, unless they have since caught up.
     blocked_since: Option<Instant>,
@@ -53,7 +54,7 @@ impl Intake {
         Self {
             chain,
             requests: FairQueue::new(REQUEST_LIMITS),
-            deliveries: FairQueue::new(DELIVERY_LIMITS),
+            deliveries: BundleQueue::default(),
             request_rate,
             blocked_since: None,
             request_deficit: 0,
@@ -61,21 +62,25 @@ impl Intake {
     }
 
     /// Returns a refusal if `job` would wait too long. A queue below its limit admits a job of any
-    /// size, and a full one still admits a client within an equal share of the limit.
+    /// size, and a full one still admits a client within an equal share of the limit. A client with a backlog
+    /// has the higher limit.
     pub fn push_request(
         &mut self,
         client: ClientId,
         job: Job,
         now: Instant,
     ) -> Option<PendingReply> {
-        let (cost, limit) = (job.get_cost(), self.request_rate.compute_work(QUEUE_DURATION).max(1));
-        let (own_cost, queued_cost) =
-            (self.requests.get_key_cost(&client), self.requests.get_total_cost());
+        let [limit, backlog_limit] = [QUEUE_DURATION, BACKLOG_QUEUE_DURATION]
+            .map(|duration| self.request_rate.compute_work(duration).max(1));
+        let (cost, own_cost, queued_cost) =
+            (job.get_cost(), self.requests.get_key_cost(&client), self.requests.get_total_cost());
         let client_count = self.requests.get_key_count() as u64 + u64::from(own_cost == 0);
         let is_standing = self.blocked_since.is_some_and(|time| now - time >= MAX_BURST_DURATION);
+        let has_backlog = own_cost + cost >= REQUEST_LIMITS.quantum;
+        let limit = if has_backlog { backlog_limit } else { limit };
         let has_room =
             !is_standing || queued_cost < limit || own_cost + cost <= limit / client_count;
-        let hard_limit = limit.clamp(REQUEST_LIMITS.per_key_cost, u64::MAX / 2);
+        let hard_limit = backlog_limit.clamp(REQUEST_LIMITS.per_key_cost, u64::MAX / 2);
         self.requests.set_cost_limits(hard_limit, 2 * hard_limit);
         let result = if has_room { self.requests.push(client, cost, job) } else { Err(job) };
         let job = result.err()?;

@@ -1,4 +1,4 @@
-//! The sequencer's core: a state machine that takes an [`Event`] and the time, and returns
+//! The sequencer's core: a state machine that takes an [`Event`], the host's load and the time, and returns
 //! [`Action`]s. It does no IO, reads no clock and never waits.
 //!
 //! Jobs collect in the [`intake`] until they fill a chunk or the [`schedule`] closes their batch.
@@ -9,7 +9,6 @@
 //! There is no event for a failure. If an epoch does not commit, the core is dropped with every
 //! pending reply, and its successor starts from the committed state.
 
-mod host_delay;
 mod intake;
 mod pipeline;
 mod schedule;
@@ -65,8 +64,8 @@ pub enum Event {
     /// In any order.
     Verified(ChunkNumber, VerifiedChunk),
     Executed(ExecutionResult),
-    /// The oldest uncommitted proposal is committed and applied, and the host has this load.
-    Committed(HostLoad),
+    /// The oldest uncommitted proposal is committed and applied.
+    Committed,
     /// The oldest uncertified epochs have these certificates, which left this much quota.
     Certified(Vec<Arc<Certificate>>, QuotaLevel),
 }
@@ -156,7 +155,8 @@ impl Core {
     }
 
     /// A job that neither opens a batch nor fills a chunk causes no action.
-    pub fn step(&mut self, event: Event, now: Instant) -> Vec<Action> {
+    pub fn step(&mut self, event: Event, host_load: HostLoad, now: Instant) -> Vec<Action> {
+        self.schedule.host_load = host_load;
         // A job never closes a batch: after a sleep, others that arrived in time follow it.
         let is_job = matches!(event, Event::Requested(..) | Event::Delivered(_));
         let mut actions =
@@ -223,17 +223,14 @@ impl Core {
                 let hold_reply = |(height, reply)| self.pipeline.hold_reply(height, reply);
                 replies.into_iter().filter_map(hold_reply).collect()
             }
-            Event::Committed(load) => {
-                self.schedule.host_delay.update_delay(load, now);
-                self.pipeline.record_commit()
-            }
+            Event::Committed => self.pipeline.record_commit(),
             Event::Certified(certificates, quota) => {
                 let mut replies = Vec::new();
                 for certificate in certificates {
                     let epoch = self.pipeline.record_certificate(&certificate, quota);
                     if let Some(sealed_at) = epoch.sealed_at {
                         self.schedule.record_latency(now - sealed_at, epoch.byte_count, now);
-                        let has_spare_cpu = self.schedule.host_delay.has_spare_cpu();
+                        let has_spare_cpu = self.schedule.has_spare_cpu();
                         self.work_limit.record_epoch(
                             epoch.byte_count,
                             now - sealed_at,

@@ -13,11 +13,9 @@ use super::service_rate::ServiceRate;
 const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds the fastest epoch's latency, which a sequencer that starts under overload overestimates.
 const MAX_BASE_LATENCY: Duration = Duration::from_secs(1);
-/// On a host with spare CPU, a lasting latency up to this is taken for a slow disk or hub. Less work would
-/// not shorten that, so the limit would otherwise fall to its minimum.
-const MAX_LASTING_LATENCY: Duration = Duration::from_secs(2);
-/// A latency is lasting if no epoch of one to two such windows was faster.
-const LATENCY_WINDOW: Duration = Duration::from_secs(1);
+/// On a host with spare CPU, the work in flight takes this long instead. A latency there is that of a slow
+/// follower, disk or hub, which less work would not shorten, so the limit would fall to its minimum.
+const SPARE_CPU_DURATION: Duration = Duration::from_secs(3);
 /// With less queueing, the measured rate shows the offered load rather than the capacity.
 const MIN_SATURATED_QUEUEING: Duration = Duration::from_millis(250);
 /// One short epoch among long ones does not show spare capacity.
@@ -30,9 +28,6 @@ const MIN_BYTES: usize = 64 << 10;
 pub struct WorkLimit {
     rate: ServiceRate,
     base_latency: Duration,
-    /// Of the current and of the previous window.
-    min_latencies: [Duration; 2],
-    window_end: Option<Instant>,
     saturated_at: Option<Instant>,
     max_bytes: usize,
 }
@@ -43,8 +38,6 @@ impl WorkLimit {
         Self {
             rate,
             base_latency: MAX_BASE_LATENCY,
-            min_latencies: [Duration::ZERO; 2],
-            window_end: None,
             saturated_at: None,
             max_bytes: MIN_UNSATURATED_BYTES,
         }
@@ -70,20 +63,17 @@ impl WorkLimit {
         // It also covers the stages before the seal.
         let busy_time = self.rate.add_sample(byte_count as u64, now);
         self.base_latency = self.base_latency.min(latency);
-        if latency.max(busy_time) - self.base_latency >= MIN_SATURATED_QUEUEING {
+        let (duration, saturated_latency) = match has_spare_cpu {
+            true => (SPARE_CPU_DURATION, SPARE_CPU_DURATION),
+            false => {
+                (TARGET_DURATION + self.base_latency, self.base_latency + MIN_SATURATED_QUEUEING)
+            }
+        };
+        if latency.max(busy_time) >= saturated_latency {
             self.saturated_at = Some(now);
         }
         let is_saturated = self.saturated_at.is_some_and(|time| now - time < SATURATION_DURATION);
-        if self.window_end.is_none_or(|end| end <= now) {
-            (self.min_latencies, self.window_end) =
-                ([latency, self.min_latencies[0]], Some(now + LATENCY_WINDOW));
-        }
-        self.min_latencies[0] = self.min_latencies[0].min(latency);
-        let fixed_latency = match has_spare_cpu {
-            true => self.min_latencies.into_iter().fold(MAX_LASTING_LATENCY, Duration::min),
-            false => self.base_latency,
-        };
-        let measured_bytes = self.rate.compute_work(TARGET_DURATION + fixed_latency) as usize;
+        let measured_bytes = self.rate.compute_work(duration) as usize;
         self.max_bytes =
             measured_bytes.max(if is_saturated { MIN_BYTES } else { MIN_UNSATURATED_BYTES });
     }
@@ -120,14 +110,26 @@ mod tests {
     }
 
     #[test]
-    fn hub_that_becomes_slow_does_not_shrink_the_limit_of_a_host_with_spare_cpu() {
+    fn slow_or_erratic_commits_do_not_shrink_the_limit_of_a_host_with_spare_cpu() {
+        for latencies_ms in [[2_000; 4], [200, 2_500, 1_800, 2_900]] {
+            let (mut limit, mut now) = (WorkLimit::new(), Instant::now());
+            limit.set_busy(true, now);
+            for latency_ms in [10; 100].into_iter().chain(latencies_ms.repeat(10)) {
+                let latency = Duration::from_millis(latency_ms);
+                now += latency;
+                limit.record_epoch(limit.get_max_bytes().min(4 << 20), latency, true, now);
+                assert!(limit.get_max_bytes() >= 4 << 20, "{} bytes", limit.get_max_bytes());
+            }
+        }
+    }
+
+    #[test]
+    fn slow_link_bounds_the_work_of_a_host_with_spare_cpu() {
         let (mut limit, mut now) = (WorkLimit::new(), Instant::now());
         limit.set_busy(true, now);
-        for latency_ms in [10; 100].into_iter().chain([2_000; 10]) {
-            let latency = Duration::from_millis(latency_ms);
-            now += latency;
-            limit.record_epoch(limit.get_max_bytes().min(4 << 20), latency, true, now);
-            assert!(limit.get_max_bytes() >= 2 << 20, "{} bytes", limit.get_max_bytes());
-        }
+        let latency = Duration::from_secs(20);
+        now += latency;
+        limit.record_epoch(2_000_000, latency, true, now);
+        assert_eq!(limit.get_max_bytes(), 300_000);
     }
 }

@@ -65,21 +65,31 @@ impl TestIntake {
 
 #[test]
 fn burst_is_admitted_up_to_the_hard_limit() {
-    assert_eq!(TestIntake::new().push_calls(0, 40, 1_024), 32);
+    assert_eq!(TestIntake::new().push_calls(0, 80, 1_024), 64);
 }
 
 #[test]
-fn standing_queue_holds_what_the_chain_takes_in_the_queue_duration() {
+fn standing_queue_of_a_stream_holds_what_the_chain_takes_in_the_backlog_duration() {
     let mut test = TestIntake::start_overloaded();
     test.push_calls(0, 100, 10);
-    assert_eq!(test.intake.requests.get_total_cost(), 750);
+    assert_eq!(test.intake.requests.get_total_cost(), 4_000);
+}
+
+#[test]
+fn standing_queue_of_small_clients_holds_what_the_chain_takes_in_the_queue_duration() {
+    let mut test = TestIntake::start_overloaded();
+    while !test.intake.is_empty() {
+        test.now += Duration::from_millis(100);
+        test.intake.take_chunk(100, test.now);
+    }
+    assert_eq!((1..2_000).map(|client| test.push_calls(client, 1, 1)).sum::<usize>(), 750);
 }
 
 #[test]
 fn full_queue_admits_a_client_within_an_equal_share() {
     let mut test = TestIntake::start_overloaded();
     test.push_calls(0, 100, 10);
-    assert_eq!(test.push_calls(1, 100, 10), 37);
+    assert_eq!(test.push_calls(1, 300, 10), 200);
     let small_client_count: usize = (2..2_000).map(|client| test.push_calls(client, 1, 1)).sum();
     assert_eq!(small_client_count, 748);
 }

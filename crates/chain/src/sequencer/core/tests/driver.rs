@@ -9,7 +9,7 @@
 //! | `sleep MS` | The clock advances to that time, and no timer expires |
 //! | `verify CHUNK`, `execute` | That computation ends |
 //! | `close` | The timer expires, and the computations that it starts end |
-//! | `apply`, `commit [SPARE]` | The oldest proposal is applied; and then the core is told, on a host with that many of 32 cores spare |
+//! | `apply`, `commit` | The oldest proposal is applied; and then the core is told |
 //! | `certify [QUOTA]` | The oldest uncertified epoch gets its certificate |
 
 use std::collections::{BTreeMap, VecDeque};
@@ -49,6 +49,7 @@ pub struct Driver {
     pub chain: TestChain,
     /// A replica that applies the same log, but has no prepared epochs.
     pub follower: TestChain,
+    pub host_load: HostLoad,
     settings: ChainSettings,
     run: Run,
     /// The proposals that are not applied yet, of this run and of earlier ones.
@@ -137,6 +138,7 @@ impl Driver {
         let run = Run::start(0, &mut chain, &settings, (&headers, &[]), now);
         let (follower, (log, certificates, calls)) = (TestChain::new(), Default::default());
         let mut driver = Self {
+            host_load: HostLoad::default(),
             chain,
             follower,
             settings,
@@ -248,12 +250,10 @@ impl Driver {
                 self.run.unreported_count += 1;
                 return Vec::new();
             }
-            ("commit", spare_cores) => {
+            ("commit", []) => {
                 assert!(self.run.unreported_count > 0 || self.apply_proposal());
                 self.run.unreported_count = self.run.unreported_count.saturating_sub(1);
-                let spare_cores = spare_cores.first().map_or(32.0, |it| *it as f32);
-                let (cores, node_cores) = (32.0, 32.0 - spare_cores);
-                Event::Committed(HostLoad { cores, spare_cores, node_cores, ..HostLoad::default() })
+                Event::Committed
             }
             ("certify", quota) => {
                 let header = self.headers[self.certificates.len() + 1].clone();
@@ -271,7 +271,7 @@ impl Driver {
     }
 
     fn handle_event(&mut self, event: Event) -> Vec<String> {
-        let actions = self.run.core.step(event, self.now);
+        let actions = self.run.core.step(event, self.host_load, self.now);
         actions.into_iter().map(|action| self.perform_action(action)).collect()
     }
 

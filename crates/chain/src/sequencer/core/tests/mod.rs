@@ -153,7 +153,7 @@ fn slow_disk_lengthens_epochs_and_then_holds_the_draft_open() {
 fn full_chunks_are_verified_at_once_and_executed_in_order() {
     let transcript = "
         at 100
-        pay 1000 5 1000 -> verify 0; timer 130
+        pay 1000 5 1000 -> verify 0; timer 110
         pay 2000 5 1000 -> verify 1
         pay 3000 5 1000 -> verify 2
         verify 1
@@ -162,7 +162,7 @@ fn full_chunks_are_verified_at_once_and_executed_in_order() {
         execute         -> execute 1 jobs
         execute         -> propose 2 with 2995 items, storing 1; execute 1 jobs
         execute
-        close           -> propose 3 with 5 items, storing 1; timer 3130
+        close           -> propose 3 with 5 items, storing 1; timer 3110
         commit
         certify         -> pay 1000: 2.999; pay 2000: 2.1999
         commit

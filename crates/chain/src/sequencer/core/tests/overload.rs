@@ -1,5 +1,7 @@
 //! A sequencer on a saturated host, and one with more work than it can finish.
 
+use std::time::Duration;
+
 use buttonwood_protocol::{ChainId, Height};
 
 use super::driver::Driver;
@@ -7,12 +9,12 @@ use super::start_driver;
 use crate::state::EpochSource;
 
 /// Each second, certifies an epoch with the next of `operation_counts`.
-fn run_epochs(operation_counts: &[u64], spare_cores: u64) -> Driver {
+fn run_epochs(operation_counts: &[u64], epoch_interval_ms: u64) -> Driver {
     let mut driver = start_driver();
+    driver.host_load.epoch_interval = Duration::from_millis(epoch_interval_ms);
     for (start_ms, operation_count) in (0..).step_by(1_000).zip(operation_counts) {
         driver.run_command(&format!("at {start_ms}"));
-        let commands =
-            format!("pay {start_ms} 1 {operation_count}; close; commit {spare_cores}; certify");
+        let commands = format!("pay {start_ms} 1 {operation_count}; close; commit; certify");
         commands.split("; ").for_each(|command| drop(driver.run_command(command)));
     }
     driver
@@ -20,8 +22,8 @@ fn run_epochs(operation_counts: &[u64], spare_cores: u64) -> Driver {
 
 #[test]
 fn only_an_overloaded_sequencer_has_all_replicas_archive_its_larger_epochs_alone() {
-    for (spare_cores, expected_heights) in [(4, vec![]), (0, vec![4, 6])] {
-        let mut driver = run_epochs(&[100, 100, 100, 1, 100, 1], spare_cores);
+    for (epoch_interval_ms, expected_heights) in [(100, vec![]), (200, vec![4, 6])] {
+        let mut driver = run_epochs(&[1, 1, 100, 1, 100, 1], epoch_interval_ms);
         assert!(driver.chain.list_rows() == driver.follower.list_rows());
         let view = driver.follower.store.get_view();
         let archived_heights = (1..=6).filter(|height| {
@@ -34,8 +36,8 @@ fn only_an_overloaded_sequencer_has_all_replicas_archive_its_larger_epochs_alone
 
 #[test]
 fn overloaded_sequencer_has_longer_batches_and_sleeps_through_larger_ones() {
-    let compute_sleeps_ms = |spare_cores| {
-        let mut driver = run_epochs(&[1; 3], spare_cores);
+    let compute_sleeps_ms = |epoch_interval_ms| {
+        let mut driver = run_epochs(&[1; 3], epoch_interval_ms);
         ["pay 10000 1", "pay 10001 1 100"].map(|command| {
             driver.run_command(command);
             driver
@@ -43,14 +45,15 @@ fn overloaded_sequencer_has_longer_batches_and_sleeps_through_larger_ones() {
                 .map(|end_ms| (end_ms - driver.get_time_ms()).next_multiple_of(10))
         })
     };
-    assert_eq!(compute_sleeps_ms(4), [Some(30), None]);
-    assert_eq!(compute_sleeps_ms(0), [Some(820), Some(530)]);
+    assert_eq!(compute_sleeps_ms(10), [Some(30), None]);
+    assert_eq!(compute_sleeps_ms(820), [Some(820), Some(500)]);
 }
 
 /// Certifies an epoch of 1,000 withdrawals in `latency_ms`, and returns how many of 20 more such calls
-/// then leave the intake before the next certificate.
+/// then leave the intake before the next certificate. The host has no spare CPU.
 fn count_calls_in_flight(latency_ms: u64) -> (Driver, usize) {
     let mut driver = start_driver();
+    driver.host_load.cores = 32.0;
     let commands =
         format!("pay 0 1 1000; verify 0; execute; close; sleep {latency_ms}; commit; certify");
     commands.split("; ").for_each(|command| drop(driver.run_command(command)));
