@@ -1,12 +1,12 @@
 //! An epoch's claims, grouped so that each checkpoint and each source header appears once.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_merkle::log::PartialLog;
+use buttonwood_merkle::log::{PartialLog, merge_proofs};
 
-use crate::claim::{list_exit_indexes, verify_exit_leaves};
+use crate::checkpoint::hash_source_leaves;
+use crate::claim::{list_exit_indexes, verify_exit_leaves_in_batch};
 use crate::{
     ClaimBundle, ClaimError, ClaimedExit, ExitSummary, Hash, SignedCheckpoint, VerifiedClaims,
-    hash_checkpoint_leaf,
 };
 
 /// The claims against the source headers of one checkpoint.
@@ -36,14 +36,12 @@ impl CheckpointClaims {
         &self,
         leaves: &mut impl Iterator<Item = Hash>,
     ) -> Result<(), ClaimError> {
-        let mut header_leaves = Vec::with_capacity(self.sources.len());
-        for claims in &self.sources {
-            let positions = claims.exits.iter().map(|exit| exit.position);
-            verify_exit_leaves(&claims.source, positions, leaves.by_ref(), &claims.exit_proof)?;
-            let header_hash = claims.source.compute_header_hash();
-            let leaf = hash_checkpoint_leaf(&header_hash, claims.is_over_quota);
-            header_leaves.push((claims.leaf_index.into(), leaf));
-        }
+        let claims = self.sources.iter().map(|it| (&it.source, &it.exits[..], &it.exit_proof[..]));
+        verify_exit_leaves_in_batch(claims, leaves).collect::<Result<(), _>>()?;
+        let hashes =
+            hash_source_leaves(self.sources.iter().map(|it| (&it.source, it.is_over_quota)));
+        let indexes = self.sources.iter().map(|claims| claims.leaf_index.into());
+        let header_leaves = Vec::from_iter(indexes.zip(hashes));
         Ok(self.checkpoint.checkpoint.verify_headers(&header_leaves, &self.header_proof)?)
     }
 }
@@ -52,23 +50,19 @@ impl CheckpointClaims {
 pub fn merge_claims(bundles: Vec<VerifiedClaims>) -> Vec<CheckpointClaims> {
     let get_sequence = |bundle: &ClaimBundle| bundle.inclusion.get_checkpoint().sequence;
     let mut bundles = bundles.into_iter().map(VerifiedClaims::into_bundle).collect::<Vec<_>>();
-    bundles.sort_by_key(|bundle| (get_sequence(bundle), bundle.inclusion.leaf_index));
+    bundles.sort_by_cached_key(|bundle| (get_sequence(bundle), bundle.inclusion.leaf_index));
     let groups = bundles.chunk_by_mut(|left, right| get_sequence(left) == get_sequence(right));
     groups.map(merge_checkpoint).collect()
 }
 
 fn merge_checkpoint(bundles: &mut [ClaimBundle]) -> CheckpointClaims {
     let checkpoint = bundles[0].inclusion.checkpoint;
-    let mut log = PartialLog::new(checkpoint.checkpoint.header_count.into());
-    let (mut indexes, mut sources) = (Vec::new(), Vec::new());
-    for group in bundles.chunk_by_mut(|left, right| left.source == right.source) {
-        let inclusion = &group[0].inclusion;
-        let index = inclusion.leaf_index.into();
-        log.insert_proof(&[index], &inclusion.proof).expect("the proof was verified");
-        indexes.push(index);
-        sources.push(merge_source(group));
-    }
-    let header_proof = log.prove(&indexes).expect("verified proofs of one log can be merged");
+    let is_same_source = |left: &ClaimBundle, right: &ClaimBundle| left.source == right.source;
+    let inclusions = bundles.chunk_by(is_same_source).map(|group| &group[0].inclusion);
+    let proofs = Vec::from_iter(inclusions.map(|it| (it.leaf_index.into(), &it.proof[..])));
+    let header_proof = merge_proofs(checkpoint.checkpoint.header_count.into(), &proofs)
+        .expect("verified proofs of one log can be merged");
+    let sources = bundles.chunk_by_mut(is_same_source).map(merge_source).collect();
     CheckpointClaims { checkpoint, sources, header_proof }
 }
 

@@ -23,7 +23,10 @@ pub enum ProofError {
     UnusedHashes { count: usize },
 }
 
-fn check_indexes(size: u64, indexes: impl Iterator<Item = u64>) -> Result<(), ProofError> {
+pub(super) fn check_indexes(
+    size: u64,
+    indexes: impl Iterator<Item = u64>,
+) -> Result<(), ProofError> {
     let mut previous = None;
     for index in indexes {
         if previous.is_some_and(|previous| index <= previous) {
