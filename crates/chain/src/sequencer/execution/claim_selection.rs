@@ -35,17 +35,28 @@ enum Selection {
     Refused(ApiError),
 }
 
+/// Each run is one update of the nullifier set. Crediting only a prefix of the exits adds none.
+fn count_credited_runs(exits: &[ClaimedExit], selections: &[Selection]) -> usize {
+    let credited = exits.iter().zip(selections).filter(|(_, it)| **it == Selection::Credit);
+    let mut run_end = None;
+    credited
+        .filter(|(exit, _)| run_end.replace(exit.position.next()) != Some(exit.range_start))
+        .count()
+}
+
 impl Execution<'_> {
     /// Returns the job if it has to wait for the next draft.
     pub(super) fn add_claims(
         &mut self,
         job: ClaimJob<VerifiedClaims>,
     ) -> Option<ClaimJob<VerifiedClaims>> {
-        if !self.executor.draft.has_room_for_bundle(&job.bundle) {
+        let source = job.bundle.source.chain;
+        // A full draft ends the task, and with it the holdings that this has reserved.
+        let mut selections = self.select_exits(&job);
+        let run_count = count_credited_runs(&job.bundle.exits, &selections);
+        if !self.executor.draft.has_room_for_bundle(&job.bundle, run_count) {
             return Some(job);
         }
-        let source = job.bundle.source.chain;
-        let mut selections = self.select_exits(&job);
         let unspent_count =
             selections.iter().filter(|selection| **selection == Selection::Credit).count();
         let (ClaimJob { bundle, origin }, credited_count) = self.executor.budgets.charge_job(
@@ -123,5 +134,34 @@ impl Execution<'_> {
             reserved.map_or_else(Selection::Refused, |()| Selection::Credit)
         };
         job.bundle.exits.iter().map(select_exit).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::build_withdrawal;
+    use buttonwood_protocol::{Position, list_claim_runs};
+
+    use super::*;
+
+    #[test]
+    fn run_count_is_that_of_the_narrowed_bundle() {
+        let ranges = [(0, 2), (3, 3), (4, 4), (7, 9), (10, 10), (12, 12)];
+        let exits = ranges.map(|(start, position)| ClaimedExit {
+            position: Position(position),
+            range_start: Position(start),
+            payment: build_withdrawal(0, 1).payment,
+        });
+        for subset in 0..1 << exits.len() {
+            let is_credited = |index: &usize| subset >> index & 1 == 1;
+            let selections =
+                Vec::from_iter((0..exits.len()).map(|index| match is_credited(&index) {
+                    true => Selection::Credit,
+                    false => Selection::Spent(Height(0)),
+                }));
+            let kept =
+                Vec::from_iter((0..exits.len()).filter(is_credited).map(|index| exits[index]));
+            assert_eq!(count_credited_runs(&exits, &selections), list_claim_runs(&kept).count());
+        }
     }
 }

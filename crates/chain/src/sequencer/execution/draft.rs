@@ -158,7 +158,11 @@ impl Draft {
             && self.has_room(byte_count, (2 * output_count).max(1))
     }
 
-    pub fn has_room_for_bundle(&self, bundle: &VerifiedClaims) -> bool {
+    /// The exits of `bundle` that are credited form `run_count` runs.
+    pub fn has_room_for_bundle(&self, bundle: &VerifiedClaims, run_count: usize) -> bool {
+        let tokens = bundle.exits.iter().map(|exit| exit.payment.token);
+        let new_token_count =
+            tokens.filter(|token| !self.overlay.inflows.contains_key(token)).count();
         let checkpoint = bundle.inclusion.get_checkpoint();
         // Only a restored aggregator, or a stolen key, signs two checkpoints with one sequence.
         self.checkpoints.get(&checkpoint.sequence).is_none_or(|held| held == checkpoint)
@@ -166,7 +170,7 @@ impl Draft {
                 self.credit_count + bundle.exits.len(),
                 self.credited_reference_bytes + measure_bundle_references(bundle),
             )
-            && self.has_room(estimate_bundle_bytes(bundle), 2 * bundle.exits.len())
+            && self.has_room(estimate_bundle_bytes(bundle), run_count + new_token_count)
     }
 
     /// Adds an operation that the ledger has executed.
