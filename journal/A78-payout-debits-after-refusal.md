@@ -12,5 +12,5 @@
 
 **Test.** `a_running_payout_stops_once_its_destination_blocks_the_source`.
 
-**Open.** An independent tester, a model, showed that a failed read ignores the last policy that the run has read: 100 rows of a refused token were debited once the destination stopped answering. The client's cache
-keeps a failed read instead of the last policy, so a fix needs the run's own copy for each destination. It was found too late to test one. Expected failure: `cli/payout_forgets_refusal.py`, in CI.
+**A second case.** An independent tester, a model, showed that a failed read ignored the last policy that the run had read: 100 rows of a refused token were debited once the destination stopped answering. The client
+now keeps each destination's last policy beside its last reading, and the run applies that whenever a read fails or is skipped. Test: `cli/payout_forgets_refusal.py`, in CI, which showed no debit afterwards.

@@ -26,9 +26,16 @@ pub(crate) struct PolicyReading {
     finished_at: Instant,
 }
 
-/// Has an entry only for chains in the registry. Its lock is held during a read.
-pub(crate) type PolicyCache =
-    Mutex<BTreeMap<ChainId, Arc<tokio::sync::Mutex<Option<PolicyReading>>>>>;
+#[derive(Default)]
+pub(crate) struct PolicyEntry {
+    /// Locked during a read.
+    reading: tokio::sync::Mutex<Option<PolicyReading>>,
+    /// Of the last read that succeeded.
+    last_policy: Mutex<Option<Arc<ClaimPolicy>>>,
+}
+
+/// Has an entry only for chains in the registry.
+pub(crate) type PolicyCache = Mutex<BTreeMap<ChainId, Arc<PolicyEntry>>>;
 
 /// By destination and token: why an output would not be credited, or why that is unknown.
 pub(crate) type Refusals = BTreeMap<(ChainId, TokenId), ApiError>;
@@ -68,6 +75,20 @@ impl Client {
         outputs: impl IntoIterator<Item = &'a Output>,
     ) -> Result<(), ApiError> {
         check_refusals(self.find_refusals(source, outputs).await.values())
+    }
+
+    /// Applies the last policy that was read from each destination, however old it is.
+    pub(crate) fn check_last_policies(
+        &self,
+        source: ChainId,
+        outputs: &[Output],
+    ) -> Result<(), ApiError> {
+        let (registry, policies) = (self.get_registry(), self.policies.lock());
+        let mut outputs = outputs.iter().filter(|output| output.claim_mode == ClaimMode::Automatic);
+        outputs.try_for_each(|&Output { destination, token, .. }| {
+            let policy = policies.get(&destination).and_then(|it| it.last_policy.lock().clone());
+            policy.map_or(Ok(()), |it| apply_policy(&it, &registry, (source, destination), token))
+        })
     }
 
     pub(crate) async fn find_refusals<'a>(
@@ -152,7 +173,7 @@ impl Client {
         let (started_at, retry) = (Instant::now(), self.caller.policy);
         // The read in flight may be that of a client with a later deadline.
         let limit = retry.deadline.max(retry.get_attempt_timeout(retry.deadline));
-        let Ok(mut cached) = timeout(limit, entry.lock()).await else {
+        let Ok(mut cached) = timeout(limit, entry.reading.lock()).await else {
             let error = ApiError::new(ErrorCode::Unavailable, format!("no answer in {limit:?}"));
             return PolicyReading {
                 result: Err(explain_error(error)),
@@ -166,6 +187,9 @@ impl Client {
         }
         let result = self.get_claim_policy(destination).await.map_err(explain_error);
         let result = result.map(|current| Arc::new(current.policy));
+        if let Ok(policy) = &result {
+            *entry.last_policy.lock() = Some(policy.clone());
+        }
         cached.insert(PolicyReading { result, finished_at: Instant::now() }).clone()
     }
 }

@@ -110,26 +110,29 @@ impl Payout {
     }
 
     /// Returns the final error of a destination that no longer accepts `part`. One that does not
-    /// answer has accepted it earlier in this run. `failed_reads` has the time of each such read.
+    /// answer is judged by its last answer. `failed_reads` has the time of each such read.
     async fn find_new_refusal(
         &self,
         part: &Batch,
         failed_reads: &Mutex<BTreeMap<ChainId, Instant>>,
     ) -> Option<ApiError> {
         let failed_at = failed_reads.lock().get(&part.destination).copied();
-        if part.destination == self.plan.source
-            || failed_at.is_some_and(|time| time.elapsed() < POLICY_RETRY_INTERVAL)
-        {
+        if part.destination == self.plan.source {
             return None;
         }
         let payments = &self.plan.payments[part.range.clone()];
+        let find_last_refusal =
+            || self.client.check_last_policies(self.plan.source, payments).err();
+        if failed_at.is_some_and(|time| time.elapsed() < POLICY_RETRY_INTERVAL) {
+            return find_last_refusal();
+        }
         let check = self.client.check_destinations(self.plan.source, payments);
         match timeout(POLICY_RECHECK_TIMEOUT, check).await {
             Ok(Ok(())) => None,
             Ok(Err(error)) if !error.is_retriable() => Some(error),
             _ => {
                 failed_reads.lock().insert(part.destination, Instant::now());
-                None
+                find_last_refusal()
             }
         }
     }
