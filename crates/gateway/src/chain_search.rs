@@ -1,4 +1,4 @@
-//! Sends one query to many chains, and pages through their answers in order of chain.
+//! Sends one query to many chains, and pages through their answers in turns.
 //!
 //! A chain that does not answer in time is reported and skipped, so it delays a page by at most one
 //! timeout.
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateway::{CallResult, Gateway};
 use crate::search_budget::SearchBudget;
+use crate::search_cursor::{ChainCursor, SearchCursor};
 
 pub(crate) const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Below `CHAIN_TIMEOUT`, so that a closed chain without replicas is reported as closed.
@@ -43,22 +44,19 @@ impl Default for Searches {
     }
 }
 
-/// A chain, and the cursor there after which a search continues, or `None` for its start.
-pub(crate) type SearchCursor<Cursor> = (ChainId, Option<Cursor>);
-
 pub(crate) struct Search<Cursor> {
     pub client: ClientId,
     /// `None` asks every chain.
     pub only_chain: Option<ChainId>,
-    pub start: Option<SearchCursor<Cursor>>,
+    pub start: SearchCursor<Cursor>,
     pub page_size: u32,
     /// The most chains that are asked at once.
     pub concurrency: u32,
 }
 
-pub(crate) struct SearchPage<Item, Cursor> {
+pub(crate) struct SearchPage<Item, Next> {
     pub items: Vec<Item>,
-    pub next: Option<SearchCursor<Cursor>>,
+    pub next: Option<Next>,
     pub unanswered: Vec<proto::UnansweredChain>,
 }
 
@@ -91,11 +89,28 @@ impl Gateway {
         &self,
         search: Search<Cursor>,
         read_page: impl Fn(ChainId, Option<Cursor>) -> F,
-    ) -> CallResult<SearchPage<Item, Cursor>>
+    ) -> CallResult<SearchPage<Item, SearchCursor<Cursor>>>
     where
         F: Future<Output = CallResult<CursorPage<(Cursor, Item), Cursor>>>,
     {
-        let (first_chain, first_cursor) = search.start.unwrap_or((ChainId(0), None));
+        let SearchPage { items, next, unanswered } =
+            self.read_search_page(&search, read_page).await?;
+        let next = match search.only_chain {
+            Some(_) => next.map(SearchCursor::new),
+            None => search.start.advance(next, items.len() as u32, search.page_size),
+        };
+        Ok(SearchPage { items, next, unanswered })
+    }
+
+    async fn read_search_page<Item, Cursor: Copy, F>(
+        &self,
+        search: &Search<Cursor>,
+        read_page: impl Fn(ChainId, Option<Cursor>) -> F,
+    ) -> CallResult<SearchPage<Item, ChainCursor<Cursor>>>
+    where
+        F: Future<Output = CallResult<CursorPage<(Cursor, Item), Cursor>>>,
+    {
+        let (first_chain, first_cursor) = search.start.current;
         let read_page = |chain| read_page(chain, first_cursor.filter(|_| chain == first_chain));
         let mut page = SearchPage { items: Vec::new(), next: None, unanswered: Vec::new() };
         if let Some(chain) = search.only_chain {
@@ -103,7 +118,10 @@ impl Gateway {
             return Ok(page);
         }
         let chain_count = self.backend.get_registry().get_chain_count();
-        let chains = first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS));
+        let chains = match search.start.is_later_turn {
+            true => first_chain.0..first_chain.0.saturating_add(1),
+            false => first_chain.0..chain_count.min(first_chain.0.saturating_add(MAX_PAGE_CHAINS)),
+        };
         self.check_search_budget(search.client, chains.len())?;
         let confirmation = self.confirm_registry().shared();
         let query_chain = |chain| {
@@ -134,7 +152,10 @@ impl Gateway {
             })
         };
         let (next_chain, confirmed) =
-            tokio::join!(page.collect_answers(chains, &search, query_chain), confirmation.clone());
+            tokio::join!(page.collect_answers(chains, search, query_chain), confirmation.clone());
+        if search.start.is_later_turn {
+            return Ok(page);
+        }
         let has_later_chain = next_chain.0 < self.backend.get_registry().get_chain_count();
         // More chains may have joined, so a search ends only under a confirmed registry. The page
         // after the last known chain fails until then.
@@ -177,7 +198,7 @@ impl Gateway {
     }
 }
 
-impl<Item, Cursor: Copy> SearchPage<Item, Cursor> {
+impl<Item, Cursor: Copy> SearchPage<Item, ChainCursor<Cursor>> {
     /// Returns the chain after the last one whose answer was used.
     async fn collect_answers<F>(
         &mut self,
@@ -199,7 +220,7 @@ impl<Item, Cursor: Copy> SearchPage<Item, Cursor> {
                 Ok(answer) => self.add_answer(chain, answer, search.page_size),
                 Err(unanswered) => self.unanswered.push(unanswered),
             }
-            chain.0 += 1;
+            chain.0 = chain.0.saturating_add(1);
         }
         chain
     }

@@ -34,6 +34,7 @@ mod response_stream;
 mod route_sharing;
 mod routes;
 mod search_budget;
+mod search_cursor;
 mod self_signed;
 mod server;
 mod service;

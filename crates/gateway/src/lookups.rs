@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use buttonwood_api::field::{parse_address, parse_chain, parse_text};
-use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
+use buttonwood_api::listing::{format_page_token, parse_page_size};
 use buttonwood_api::proto;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::listing::{
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::chain_search::{MAX_PAGE_CHAINS, Search};
 use crate::gateway::{CallResult, Gateway, refuse_reply};
+use crate::search_cursor::SearchCursor;
 
 /// An honest source needs fewer further pages of `FindWallet` to get past colliding exits.
 const MAX_SOURCE_PAGES: u8 = u8::MAX;
@@ -31,7 +32,7 @@ impl Gateway {
         let search = Search {
             client,
             only_chain: request.source.map(ChainId),
-            start: parse_page_token(&request.page_token)?,
+            start: SearchCursor::parse_token(&request.page_token)?,
             page_size: max_count,
             concurrency: MAX_PAGE_CHAINS,
         };
@@ -118,7 +119,7 @@ impl Gateway {
         let search = Search {
             client,
             only_chain: None,
-            start: parse_page_token(&request.page_token)?,
+            start: SearchCursor::parse_token(&request.page_token)?,
             page_size: MAX_PAGE_CHAINS,
             concurrency: MAX_PAGE_CHAINS,
         };

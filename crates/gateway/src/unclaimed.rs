@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::chain_search::Search;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
+use crate::search_cursor::SearchCursor;
 
 /// The sources that are asked at once. Those after the one that fills the page work in vain.
 const MAX_CONCURRENT_SOURCES: u32 = 64;
@@ -209,7 +210,7 @@ impl Listing<'_> {
         let search = Search {
             client: self.client,
             only_chain: self.other_chain,
-            start: parse_page_token(token)?,
+            start: SearchCursor::parse_token(token)?,
             page_size: self.page_size,
             concurrency: MAX_CONCURRENT_SOURCES,
         };
