@@ -6,6 +6,12 @@
 const CALL_TIMEOUT_MS = 20_000;
 const SUMMARY_TIMEOUT_MS = 6_000;
 
+/** A running chain answers sooner. */
+const CLOSED_CHAIN_TIMEOUT_MS = 2_500;
+
+/** As of the latest summary. @type {Set<number>} */
+let closedChains = new Set();
+
 /** The same request would fail again. */
 export class FinalError extends Error {}
 
@@ -44,10 +50,34 @@ export async function callApi(method, request, signal) {
   const headers = { "content-type": "application/json" };
   const options = { method: "POST", headers, body: JSON.stringify(request), signal };
   const path = `../buttonwood.v1.Buttonwood/${method}`;
-  return /** @type {Responses[Method]} */ (await fetchJson(path, options, CALL_TIMEOUT_MS));
+  const { source, chain = source } = /** @type {{ chain?: number, source?: number }} */ (request);
+  const closure = new AbortController();
+  const timer = setInterval(() => {
+    if (chain !== undefined && isChainClosed(chain)) closure.abort();
+  }, CLOSED_CHAIN_TIMEOUT_MS);
+  options.signal = AbortSignal.any([signal, closure.signal]);
+  try {
+    return /** @type {Responses[Method]} */ (await fetchJson(path, options, CALL_TIMEOUT_MS));
+  } catch (cause) {
+    if (!closure.signal.aborted) throw cause;
+    throw new Error(`chain ${String(chain)} is closed, and does not answer`, { cause });
+  } finally {
+    clearInterval(timer);
+  }
+}
+
+/** @param {number} chain */
+export function isChainClosed(chain) {
+  return closedChains.has(chain);
 }
 
 /** @param {AbortSignal} signal */
 export async function fetchSummary(signal) {
-  return /** @type {Summary} */ (await fetchJson("summary.json", { signal }, SUMMARY_TIMEOUT_MS));
+  const response = await fetchJson("summary.json", { signal }, SUMMARY_TIMEOUT_MS);
+  const summary = /** @type {Summary} */ (response);
+  const isClosed = summary.chains.map(([, , , , , , problems]) =>
+    problems.some(([kind]) => kind === "closed"),
+  );
+  closedChains = new Set([...isClosed.keys()].filter((chain) => isClosed[chain]));
+  return summary;
 }

@@ -16,6 +16,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatPreciseTime } from "./format.js";
 import { createLoadedView, createPagedView } from "./loading.js";
+import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
 import { createValidatedView } from "./validation.js";
 
@@ -164,6 +165,7 @@ export function createStatementPage(chain, parameters, signal) {
   return [
     createElement("h1", {}, "Statement of ", owner),
     createValidatedView({ chain, ...(wallet !== undefined && { address: wallet }) }, signal, () => [
+      createProblemView(signal, (id) => id === chain),
       createStatementForm({ chain, wallet }, days),
       createContent(),
     ]),

@@ -1,7 +1,7 @@
 // Finds a transfer by its id, and shows where it is and what it waits for.
 
 /** @import { Exit, OutputStatus, Responses, TransferStatus } from "./types.js" */
-import { callApi } from "./api.js";
+import { callApi, isChainClosed } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -91,7 +91,9 @@ function describeOutput({ source, destination, position }, output) {
   );
   if (destinationHeight) cell.append(" ", createEpochLink(destination, destinationHeight));
   if (receipt) cell.append(`, ${formatPreciseTime(receipt.certificate.checkpoint.timeMs)}`);
-  if (/MANUAL_CLAIM|BELOW_MINIMUM/.test(waitingFor)) {
+  if (stage !== "STAGE_SETTLED" && isChainClosed(destination)) {
+    cell.append(` Chain ${destination} is closed, so no claim can finish unless it is reopened.`);
+  } else if (/MANUAL_CLAIM|BELOW_MINIMUM/.test(waitingFor)) {
     const command = `buttonwood claim --source ${source} --position ${position}`;
     cell.append(" Anyone can run ", createElement("code", {}, command));
   }

@@ -12,7 +12,6 @@ import {
   createTable,
   createTransferLink,
   createWalletLink,
-  patchChildren,
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPagedView } from "./loading.js";
@@ -90,50 +89,46 @@ function createTransferTable(transfers, isSender) {
 }
 
 /**
- * Returns the section of unclaimed transfers, and one for those whose outcome is unknown.
+ * Returns the section of unclaimed transfers, and one for those whose outcome is unknown. Each has its
+ * own pages, so that many of one kind hide none of the other.
  * @param {Account} account
  * @param {"WALLET_ROLE_SENDER" | "WALLET_ROLE_RECIPIENT"} role
  * @param {AbortSignal} signal
  */
 function createUnclaimedSections(account, role, signal) {
   const isSender = role === "WALLET_ROLE_SENDER";
-  const unknownOutcomes = createElement("div");
-  const view = createPagedView(signal, {
-    pageSize: PAGE_SIZE,
-    async fetchPage(pageToken) {
-      const request = { ...account, role, pageToken, pageSize: PAGE_SIZE };
-      const page = await callApi("ListUnclaimedTransfers", request, signal);
-      const items = page.transfers ?? [];
-      await loadListings(
-        items.map(({ exit }) => exit),
-        signal,
-      );
-      return { ...page, items };
-    },
-    render(transfers) {
-      const unknown = transfers.filter(({ waitingFor }) =>
-        UNKNOWN_OUTCOME_WAITS.includes(waitingFor),
-      );
-      const unclaimed = transfers.filter((transfer) => !unknown.includes(transfer));
-      const section = createSection(
-        "Transfers of unknown outcome",
-        createNote(UNKNOWN_OUTCOME_NOTE),
-        createTransferTable(unknown, isSender),
-      );
-      patchChildren(unknownOutcomes, unknown.length > 0 ? [section] : []);
-      return [
-        unclaimed.length > 0
-          ? createTransferTable(unclaimed, isSender)
-          : createNote(
-              "Only transfers of unknown outcome were found so far. They are listed below.",
-            ),
-      ];
-    },
-    emptyText: isSender ? "None." : "None from the searched chains.",
-    searchesChains: !isSender,
-  });
+  const unknownOutcomes = createElement("div", { hidden: "" });
+  /** @param {boolean} isUnknown Which of the two kinds the view has. */
+  const createView = (isUnknown) =>
+    createPagedView(signal, {
+      pageSize: PAGE_SIZE,
+      async fetchPage(pageToken) {
+        const request = { ...account, role, pageToken, pageSize: PAGE_SIZE };
+        const page = await callApi("ListUnclaimedTransfers", request, signal);
+        const { transfers = [], nextPageToken } = page;
+        const items = transfers.filter(
+          ({ waitingFor }) => UNKNOWN_OUTCOME_WAITS.includes(waitingFor) === isUnknown,
+        );
+        await loadListings(
+          items.map(({ exit }) => exit),
+          signal,
+        );
+        const mayHaveUnknown = items.length < transfers.length || (isSender && nextPageToken);
+        if (!isUnknown && mayHaveUnknown && !unknownOutcomes.hasChildNodes()) {
+          const content = [createNote(UNKNOWN_OUTCOME_NOTE), createView(true)];
+          unknownOutcomes.append(createSection("Transfers of unknown outcome", ...content));
+        }
+        if (isUnknown && items.length > 0) unknownOutcomes.hidden = false;
+        return { ...page, items };
+      },
+      render: (transfers) => [createTransferTable(transfers, isSender)],
+      emptyText: isSender
+        ? "None that is known to be unclaimed."
+        : "None from the searched chains.",
+      searchesChains: !isSender,
+    });
   const title = `Unclaimed transfers ${isSender ? "from" : "to"} this wallet on chain ${account.chain}`;
-  return [createSection(title, view), unknownOutcomes];
+  return [createSection(title, createView(false)), unknownOutcomes];
 }
 
 /** @param {{ selfTransfer?: boolean }} entry */

@@ -168,8 +168,10 @@ test("a closed source's transfers are found while its replicas run", async (cont
 
 test("a settled transfer to a closed chain is not shown as unclaimed", async (context) => {
   const recipient = await generateAddress();
-  await sendTransfer(0, [4], recipient);
   await sendTransfer(0, [1], recipient, "manual");
+  const unclaimedId = await sendTransfer(0, [4], recipient, "manual");
+  // These are newer, and fill more than a page.
+  await sendTransfer(0, Array<number>(30).fill(4), recipient);
   await devnet.runCommand("operator", "close-chain", "4");
   const page = await openPage(context);
   await waitForText(
@@ -181,6 +183,10 @@ test("a settled transfer to a closed chain is not shown as unclaimed", async (co
   await waitForText(unclaimed.getByRole("table"), "on chain 1");
   assert.equal(await unclaimed.getByText("on chain 4").count(), 0);
   await waitForText(findSection(page, "Transfers of unknown outcome"), "on chain 4");
+
+  await submitSearch(page, unclaimedId);
+  await waitForText(findSection(page, "Outputs"), "Chain 4 is closed, so no claim can finish");
+  assert.equal(await page.getByText("buttonwood claim").count(), 0);
 });
 
 test("a closed chain that is gone is called closed, and a search keeps its advice", async (context) => {
@@ -193,6 +199,13 @@ test("a closed chain that is gone is called closed, and a search keeps its advic
   await waitForText(page, /^Nothing found so far.*do not pay again/);
   await submitSearch(page, alice.address);
   await waitForText(findSection(page, "Chains"), /chain 5 is closed and cannot be read\.$/);
+  for (const fragment of [
+    "#/chain/5",
+    `#/wallet/${alice.address}?chain=5`,
+    `#/transfer/${generateTransferId()}?source=5&sender=${alice.address}`,
+  ]) {
+    await waitForText(await openPage(context, fragment), "chain 5 is closed, and does not answer");
+  }
 });
 
 test("each search says that it omits chains that run other software", async (context) => {
