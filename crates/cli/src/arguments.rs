@@ -92,7 +92,7 @@ pub enum Command {
     Statement(crate::statement::StatementArguments),
     /// Print which chains are behind, over quota, paused or refused, and why
     Status(crate::status::StatusArguments),
-    /// Follow a chain's certified exits or credits
+    /// Follow a chain's certified exits, credits or deposits
     Stream(crate::stream::StreamArguments),
     #[command(flatten)]
     Audit(crate::audit::AuditCommand),

@@ -165,6 +165,14 @@ fn allocations_accept_the_forms_that_payouts_accept() {
 }
 
 #[test]
+fn allocations_accept_each_name_of_a_payouts_recipient() {
+    for name in ["to", "Recipient", "recipient_address"] {
+        let topology = read_topology(TOPOLOGY, &ALLOCATIONS.replace("address", name)).unwrap();
+        assert_eq!(topology.spec.chains[5].allocations[0].wallet, Address([1; 20]));
+    }
+}
+
+#[test]
 fn an_allocation_that_a_comma_may_have_split_is_refused() {
     let allocations = "chain,address,token,base_units,note\n0,WALLET,0:0,2,500\n";
     let error = read_topology(TOPOLOGY, allocations).map(drop).unwrap_err().to_string();

@@ -216,6 +216,28 @@ async fn consecutive_statements_add_up_from_the_genesis_in_every_format() {
 }
 
 #[tokio::test]
+async fn the_stream_of_deposits_has_credits_local_transfers_and_mints() {
+    let network = &Network::start().await;
+    let (alice, bob) = (network.alice.get_address(), network.bob.get_address());
+    let output = network.build_output(9, ClaimMode::Automatic);
+    settle_outputs(network, vec![Output { recipient: alice, ..output }]).await;
+    submit_action(network, 1, Action::Transfer { recipient: bob, token: TOKEN, amount: Amount(4) })
+        .await;
+    let outputs = vec![Output { destination: ChainId(0), amount: Amount(1), ..output }];
+    submit_action(network, 1, Action::Withdraw { outputs }).await;
+    let operation = TokenOperation::Create { index: 5, amount: Amount(40), cap: Amount(40) };
+    submit_action(network, 1, Action::Issue { recipient: bob, operation }).await;
+    let height = network.client.get_certificate(ChainId(1), None).await.unwrap().header.height;
+    let text =
+        network.run(&format!("stream deposits --chain 1 --to-height {height}")).expect_text();
+    let deposits = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let deposits = deposits.map(|it| json!([it["kind"], it["recipient"], it["base_units"]]));
+    let expected = [("received", alice, "9"), ("local", bob, "4"), ("mint", bob, "40")];
+    let expected = expected.map(|(kind, wallet, amount)| json!([kind, wallet.to_string(), amount]));
+    assert_eq!(Vec::from_iter(deposits), expected);
+}
+
+#[tokio::test]
 async fn pages_of_any_size_have_the_same_entries() {
     let network = &Network::start().await;
     let (bob, token) = (network.bob.get_address(), TOKEN);
@@ -267,7 +289,7 @@ async fn pages_of_any_size_have_the_same_entries() {
 #[tokio::test]
 async fn references_stay_text_in_every_format() {
     let network = &Network::start().await;
-    let (bob, texts) = (network.bob.get_address(), ["=1+1;@a;\"-b", "</Ustrd><a>&amp; \"ü\", ]]>"]);
+    let (bob, texts) = (network.bob.get_address(), ["=1+1;@a;\"-b", "</Ustrd><a>&amp;ü \"a\", ]]>"]);
     let [first, second] = texts.map(|text| text.parse().unwrap());
     let output = network.build_output(9, ClaimMode::Automatic);
     let recipient = network.alice.get_address();

@@ -12,7 +12,7 @@ use crate::{ChainSpec, ConfigError};
 
 const COLUMN_NAMES: ColumnNames = ColumnNames {
     chain: &["chain"],
-    address: &["address"],
+    address: &["address", "recipient", "recipient address", "to"],
     token: &["token"],
     amount: &["base_units"],
 };
