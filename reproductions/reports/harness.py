@@ -193,10 +193,10 @@ class Cluster:
         result = subprocess.run(words, cwd=self.directory, capture_output=True, text=True, timeout=timeout_seconds)
         return result.returncode, (result.stdout.strip().splitlines() or [result.stderr])[-1]
 
-    def start_host(self, host):
+    def start_host(self, host, command_prefix=()):
         machine = self.directory / "machines" / host
         machine.mkdir(parents=True, exist_ok=True)
-        arguments = [BINARY, "host", "run", "--bundle", self.directory / "deployment/hosts" / host]
+        arguments = [*command_prefix, BINARY, "host", "run", "--bundle", self.directory / "deployment/hosts" / host]
         arguments += ["--data-directory", machine / "data", "--log-directory", machine / "logs"]
         with (machine / "supervisor.log").open("a") as output:
             self.supervisors[host] = psutil.Popen(arguments, stdin=subprocess.DEVNULL, stdout=output, stderr=output)

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, BodyStream, Full, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
-use hyper::header::RETRY_AFTER;
+use hyper::header::{HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{Request, Response};
 use tokio::time::timeout;
 use tower::ServiceExt;
@@ -27,6 +27,9 @@ use crate::{ApiServer, explorer};
 const SUBMIT_STREAM_PATHS: [&str; 2] =
     ["/buttonwood.v1.Buttonwood/SubmitStream", "/buttonwood.v1.Buttonwood/SubmitPacked"];
 const SUBSCRIPTION_METHODS: [&str; 2] = ["/SubscribeExits", "/SubscribeCredits"];
+const OTHER_STREAM_METHODS: [&str; 2] = ["/WaitForCredits", "/SubmitStream"];
+/// With the value `no`, nginx and other proxies pass each message of a stream on at once.
+const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// Their responses have the genesis, from which a client reports another network itself.
 const GENESIS_METHODS: [&str; 2] = ["/GetNetworkInfo", "/GetTlsCertificate"];
 const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,8 +56,9 @@ pub(crate) async fn handle_request(
                 .map(|body| body.map_err(io::Error::other).boxed_unsync()));
         }
     };
-    let is_subscription =
-        SUBSCRIPTION_METHODS.iter().any(|method| request.uri().path().ends_with(method));
+    let is_among = |methods: [&str; 2]| methods.iter().any(|it| request.uri().path().ends_with(it));
+    let is_subscription = is_among(SUBSCRIPTION_METHODS);
+    let is_stream = is_subscription || is_among(OTHER_STREAM_METHODS);
     let account = if is_subscription { &client.subscription_bytes } else { &client.response_bytes };
     let track_body = |body| ResponseBody::new(body, account.clone()).boxed_unsync();
     if let Some(page) =
@@ -77,7 +81,10 @@ pub(crate) async fn handle_request(
         Ok(response) => add_error_code(response).await,
         Err(error) => Err(to_connect_error(error.into())),
     };
-    let response = response.unwrap_or_else(build_refusal);
+    let mut response = response.unwrap_or_else(build_refusal);
+    if is_stream {
+        response.headers_mut().insert(PROXY_BUFFERING, HeaderValue::from_static("no"));
+    }
     drop(headers);
     if response.headers().contains_key(RETRY_AFTER) {
         reservation = Reservation::new(&client.request_bytes);

@@ -26,6 +26,7 @@ const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// Finds clients that vanished without closing their connection.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// Longer than a load balancer's, so that no request crosses this server's close.
 const MAX_CONNECTION_IDLE: Duration = Duration::from_secs(300);
 /// A stream never ends by itself. Its client resumes it at another server.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -125,6 +126,8 @@ impl ApiServer {
             .with_http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
             .with_http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .with_http2_keepalive_interval(KEEPALIVE_INTERVAL)
+            // Over HTTP/1.1, this also covers the time between two requests.
+            .with_header_read_timeout(MAX_CONNECTION_IDLE)
             .with_max_connection_idle(MAX_CONNECTION_IDLE);
         let mut is_draining = self.is_draining.subscribe();
         let shutdown = async move {

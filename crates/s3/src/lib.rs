@@ -2,6 +2,7 @@
 //!
 //! It uses only the credential that it is given: no environment variable, profile or instance metadata.
 
+mod credentials;
 mod http_client;
 mod settings;
 
@@ -15,15 +16,14 @@ use std::time::Duration;
 use buttonwood_runtime::{BoxFuture, ObjectStore};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::path::Path;
-use object_store::{
-    ObjectStore as _, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider,
-};
+use object_store::{ObjectStore as _, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::credentials::Credentials;
 use self::http_client::HyperClient;
 pub use self::settings::{S3Credential, S3Location};
 
@@ -43,14 +43,26 @@ pub struct S3Store(Arc<Connection>);
 
 struct Connection {
     location: S3Location,
-    credential: S3Credential,
+    credentials: Arc<Credentials>,
     client: OnceCell<AmazonS3>,
 }
 
 impl S3Store {
     /// Does no IO. Both arguments have passed their `validate`.
     pub fn new(location: S3Location, credential: S3Credential) -> Self {
-        Self(Arc::new(Connection { location, credential, client: OnceCell::new() }))
+        Self::with_renewal(location, credential, || None)
+    }
+
+    /// [`Self::new`] for a credential that may change. Before each request, on the store's own thread,
+    /// `read_current` returns the valid one, or `None` to keep the last.
+    pub fn with_renewal(
+        location: S3Location,
+        credential: S3Credential,
+        read_current: impl Fn() -> Option<S3Credential> + Send + Sync + 'static,
+    ) -> Self {
+        let (latest, read_current) = (credential.into(), Box::new(read_current));
+        let credentials = Arc::new(Credentials { latest, read_current });
+        Self(Arc::new(Connection { location, credentials, client: OnceCell::new() }))
     }
 
     fn run_request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
@@ -74,9 +86,6 @@ impl S3Store {
 impl Connection {
     fn build_client(&self) -> io::Result<AmazonS3> {
         let S3Location { endpoint, region, bucket, .. } = &self.location;
-        let S3Credential { access_key_id, secret_access_key } = self.credential.clone();
-        let credential =
-            AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token: None };
         let retry = RetryConfig {
             max_retries: MAX_RETRIES,
             retry_timeout: RETRY_TIMEOUT,
@@ -87,7 +96,9 @@ impl Connection {
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(bucket)
-            .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+            .with_credentials(self.credentials.clone())
+            // A bucket with Object Lock refuses an upload without a checksum.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_http_connector(HyperClient::new(uses_tls)?)
             .with_retry(retry)
             // A bulk deletion names only the bucket, which a credential for one prefix may not write.

@@ -19,6 +19,9 @@ pub struct S3Location {
 pub struct S3Credential {
     pub access_key_id: String,
     pub secret_access_key: String,
+    /// Of a temporary credential.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session_token: Option<String>,
 }
 
 /// Returns whether `name` needs no escaping in a URL, and is no relative path.
@@ -64,7 +67,8 @@ impl S3Credential {
         ];
         let is_valid =
             |value: &str| !value.is_empty() && value.bytes().all(|it| it.is_ascii_graphic());
-        match values.into_iter().find(|(_, value)| !is_valid(value)) {
+        let token = self.session_token.as_ref().map(|token| ("session_token", token));
+        match values.into_iter().chain(token).find(|(_, value)| !is_valid(value)) {
             Some((key, _)) => Err(format!("{key} is empty or not printable ASCII without spaces")),
             None => Ok(()),
         }

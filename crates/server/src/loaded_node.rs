@@ -27,7 +27,7 @@ use crate::membership_files::{
     DROPPED_ENTRIES_FILE, LEARNED_FILE, adopt_current_signatures, get_network_file_path,
     get_registry_path, read_learned, read_records_in, read_registry_in, write_learned,
 };
-use crate::object_store::{S3Store, read_credential_file};
+use crate::object_store::{S3Store, open_object_store};
 use crate::predecessors::{FormerAddresses, read_former_addresses, start_fencing};
 use crate::{ConfigError, ConfigErrorCode, NodeConfig, read_key_file};
 
@@ -214,9 +214,8 @@ impl LoadedNode {
         let signing_keys = file.read_signing_keys(&config)?;
         let object_store = config.object_store.as_ref().map(|store| {
             let key = "object_store.credential_file";
-            let credential =
-                file.read_named_file(key, &store.credential_file, read_credential_file);
-            credential.map(|credential| Arc::new(S3Store::new(store.get_location(), credential)))
+            let open = |path: &Path| open_object_store(store.get_location(), path);
+            file.read_named_file(key, &store.credential_file, open).map(Arc::new)
         });
         Ok(Self {
             object_store: object_store.transpose()?,

@@ -27,12 +27,21 @@ impl ObjectStoreConfig {
     }
 }
 
+/// The store follows changes of the file at `credential_path`, and ignores invalid contents after this call.
+pub fn open_object_store(
+    location: S3Location,
+    credential_path: &Path,
+) -> Result<S3Store, ConfigError> {
+    let (credential, path) = (read_credential_file(credential_path)?, credential_path.to_owned());
+    Ok(S3Store::with_renewal(location, credential, move || read_credential_file(&path).ok()))
+}
+
 pub fn read_credential_file(path: &Path) -> Result<S3Credential, ConfigError> {
     let refuse = |cause: &str| ConfigError::new(ConfigErrorCode::Malformed, path, cause);
     // The parser's message may quote a secret.
     let credential: S3Credential = read_toml_file(path).map_err(|error| match error.code {
         ConfigErrorCode::Unreadable => error,
-        _ => refuse("expected TOML with only the strings access_key_id and secret_access_key"),
+        _ => refuse("expected TOML with only the strings access_key_id, secret_access_key and optionally session_token"),
     })?;
     credential.validate().map_err(|cause| refuse(&cause))?;
     Ok(credential)

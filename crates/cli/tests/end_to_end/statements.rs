@@ -289,7 +289,8 @@ async fn pages_of_any_size_have_the_same_entries() {
 #[tokio::test]
 async fn references_stay_text_in_every_format() {
     let network = &Network::start().await;
-    let (bob, texts) = (network.bob.get_address(), ["=1+1;@a;\"-b", "</Ustrd><a>&amp;ü \"a\", ]]>"]);
+    let (bob, texts) =
+        (network.bob.get_address(), ["=1+1;@a;\"-b", "</Ustrd><a>&amp;ü \"a\", ]]>"]);
     let [first, second] = texts.map(|text| text.parse().unwrap());
     let output = network.build_output(9, ClaimMode::Automatic);
     let recipient = network.alice.get_address();

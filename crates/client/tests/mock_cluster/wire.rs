@@ -486,3 +486,31 @@ async fn finished_results_count_while_their_batch_waits_for_another_chain() {
     };
     assert_eq!(body["results"][0]["error"]["code"], "OVERLOADED");
 }
+
+#[tokio::test]
+async fn streams_tell_a_proxy_not_to_buffer_them() {
+    let server = MockServer::start().await;
+    for method in ["SubscribeExits", "SubscribeCredits", "WaitForCredits", "SubmitStream"] {
+        let headers = "content-type: application/connect+json\r\ncontent-length: 7";
+        let response = exchange_bytes(&server, method, headers, "\0\0\0\0\x02{}").await;
+        let response = String::from_utf8_lossy(&response);
+        assert!(response.contains("\r\nx-accel-buffering: no\r\n"), "{method}: {response}");
+    }
+}
+
+#[tokio::test]
+async fn an_idle_http1_connection_outlasts_a_load_balancers_timeout() {
+    let server = MockServer::start().await;
+    let mut socket = tokio::net::TcpStream::connect(&server.address).await.unwrap();
+    for idle_seconds in [0, 120] {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(idle_seconds)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        socket.write_all(b"HEAD /explorer/ HTTP/1.1\r\nhost: test\r\n\r\n").await.unwrap();
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(socket.read_u8().await.expect("the connection is open"));
+        }
+    }
+}
