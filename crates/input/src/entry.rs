@@ -43,6 +43,8 @@ pub struct EntryOptions<'a> {
     pub sender: Option<Address>,
     /// The names of a payout file's columns that affect no payment. Any other unknown column is refused.
     pub ignored_columns: &'a [String],
+    /// The name of the column whose cells are published as references. Default: `reference`, if present.
+    pub reference_column: Option<&'a str>,
 }
 
 pub struct EntryParser<'a> {

@@ -18,7 +18,9 @@ pub use amount::{
 use buttonwood_messages::{ApiError, ErrorCode};
 pub use entry::{AmountUnit, Entry, EntryOptions, EntryParser};
 pub use number::DecimalSeparator;
-pub use payer::{ColumnError, RESULT_COLUMNS, find_invoice_column};
+pub use payer::{
+    ColumnError, RESULT_COLUMNS, find_invoice_column, find_reference_column, parse_reference_cell,
+};
 pub use sheet::{ColumnNames, Row, Sheet};
 pub use token::{format_token, parse_token};
 

@@ -1,18 +1,18 @@
 //! Accounts for each column of a payout file that is not part of its entries.
 //!
 //! An unknown column may name the payer, the destination or the token, and neither its header nor
-//! its cells rule that out. So each column is verified, is a memo, is declared in
+//! its cells rule that out. So each column is verified, holds the references, is a memo, is declared in
 //! [`EntryOptions::ignored_columns`], or is empty. Any other column refuses the file.
 
 use std::collections::BTreeSet;
 
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Address, ChainId};
+use buttonwood_protocol::{Address, ChainId, Reference};
 use csv::StringRecord;
 
 use crate::entry::{get_cell, parse_chain_cell};
 use crate::sheet::{is_blank, normalize_name};
-use crate::{EntryOptions, Sheet, refuse_value};
+use crate::{EntryOptions, Sheet, refuse_input, refuse_value};
 
 /// The columns that a results file appends to those of its payout file.
 pub const RESULT_COLUMNS: [&str; 6] =
@@ -61,6 +61,40 @@ pub fn find_invoice_column(sheet: &Sheet, ignored_columns: &[String]) -> Option<
     })
 }
 
+/// Returns the column of the references, or why the one that `options` name cannot be that.
+pub fn find_reference_column(
+    sheet: &Sheet,
+    options: EntryOptions,
+) -> Result<Option<usize>, String> {
+    let name = options.reference_column.unwrap_or("reference");
+    let mut matches =
+        sheet.header.iter().enumerate().filter(|(_, other)| is_same_name(name, other));
+    let (index, is_repeated) = (matches.next().map(|(index, _)| index), matches.next().is_some());
+    let is_ignored = contains_name(options.ignored_columns, name);
+    let cause = match index {
+        _ if options.reference_column.is_none() && (index.is_none() || is_ignored) => {
+            return Ok(None);
+        }
+        None => "is missing",
+        _ if is_ignored => "is also ignored",
+        _ if is_repeated => "appears twice",
+        Some(index) if sheet.columns.contains(index) => "is part of each payment",
+        _ if contains_name(SOURCE_NAMES, name) || contains_name(SENDER_NAMES, name) => {
+            "names the payer"
+        }
+        index => return Ok(index),
+    };
+    Err(format!("the reference column {name:?} {cause}"))
+}
+
+/// A blank cell is no reference. Like other cells, it loses a spreadsheet's text mark and outer spaces.
+pub fn parse_reference_cell(
+    cells: &StringRecord,
+    column: Option<usize>,
+) -> Result<Option<Reference>, ApiError> {
+    Reference::parse_optional(get_cell(cells, column).trim()).map_err(refuse_input)
+}
+
 /// Only the whole sequence of [`RESULT_COLUMNS`] counts, because `Paid by` alone may name the payer.
 fn is_result_column(header: &StringRecord, index: usize) -> bool {
     let offset = RESULT_COLUMNS.iter().position(|name| is_same_name(name, &header[index]));
@@ -74,9 +108,10 @@ impl<'a> PayerColumns<'a> {
     pub fn new(
         sheet: &'a Sheet<'a>,
         source: ChainId,
-        EntryOptions { sender, ignored_columns, .. }: EntryOptions,
+        options: EntryOptions,
     ) -> Result<Self, ColumnError> {
-        let header = &sheet.header;
+        let (header, EntryOptions { sender, ignored_columns, .. }) = (&sheet.header, options);
+        let reference_column = find_reference_column(sheet, options).ok().flatten();
         let (mut source_columns, mut sender_columns) = (Vec::new(), Vec::new());
         let mut unknown_columns = Vec::new();
         for (index, name) in header.iter().enumerate() {
@@ -85,6 +120,7 @@ impl<'a> PayerColumns<'a> {
                 (true, false) | (false, true) => {}
                 _ if contains_name(SOURCE_NAMES, name) => source_columns.push(index),
                 _ if contains_name(SENDER_NAMES, name) => sender_columns.push(index),
+                _ if Some(index) == reference_column => {}
                 _ if is_memo_name(name) || is_result_column(header, index) => {}
                 _ => unknown_columns.push(index),
             }

@@ -30,8 +30,14 @@ fn read_first_row(
     }
     let (default_chain, default_token) = (Some(ChainId(1)), "0:0".parse().ok());
     let (sender, ignored_columns) = (Some(SENDER), &IGNORED_COLUMNS.map(String::from));
-    let options =
-        EntryOptions { default_chain, default_token, decimal_separator, sender, ignored_columns };
+    let options = EntryOptions {
+        default_chain,
+        default_token,
+        decimal_separator,
+        sender,
+        ignored_columns,
+        reference_column: None,
+    };
     let text = text.replace('@', &Address([1; 20]).to_string());
     let sheet = Sheet::parse(text.as_bytes(), NAMES)?;
     let parser = EntryParser::new(&sheet, &tokens, AmountUnit::Tokens, options)?;

@@ -58,6 +58,9 @@ pub struct PayoutArguments {
     /// file with any other unknown column is refused
     #[arg(long = "ignore-column", conflicts_with_all = ["to", "output"], value_name = "NAME")]
     ignored_columns: Vec<String>,
+    /// The column whose cells are sent as references, which are public [default: reference]
+    #[arg(long, conflicts_with_all = ["to", "output"], value_name = "NAME")]
+    reference_column: Option<String>,
     /// Where each row's result is written [default for a.csv: a.NAME.results.csv]
     #[arg(long, conflicts_with_all = ["to", "output"], value_name = "FILE")]
     results_file: Option<PathBuf>,
@@ -105,8 +108,14 @@ fn build_payout(
     arguments: &TransferArguments,
     signer: &Signer,
 ) -> Result<Payout, Failure> {
-    let PayoutArguments { name, repeat_of, decimal_separator, ignored_columns, .. } =
-        &arguments.payout;
+    let PayoutArguments {
+        name,
+        repeat_of,
+        decimal_separator,
+        ignored_columns,
+        reference_column,
+        ..
+    } = &arguments.payout;
     let registry = &signer.client.get_registry();
     let entry_options = EntryOptions {
         default_chain: arguments.destination,
@@ -121,6 +130,7 @@ fn build_payout(
         }),
         sender: Some(signer.wallet.get_address()),
         ignored_columns,
+        reference_column: reference_column.as_deref(),
     };
     let payout_options = PayoutOptions { name: name.clone(), repeat_of: repeat_of.clone() };
     file.parse_rows(signer.chain, registry, entry_options)

@@ -208,7 +208,8 @@ pub fn explain_error(path: &Path, error: PayoutError) -> Failure {
             "PAYOUT_CONFLICT",
             "If this file is a new payout, pass a new --name. If it is an edited copy, a new name \
              would pay its rows twice: finish the original file, and put only the additional \
-             payments in a new one",
+             payments in a new one. If the payout started without its references, resume with \
+             --ignore-column reference",
         ),
         PayoutError::InvoiceConflict(_) => (
             "PAYOUT_CONFLICT",

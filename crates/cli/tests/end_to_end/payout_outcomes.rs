@@ -7,20 +7,27 @@ use std::time::Duration;
 
 use buttonwood_client::RetryPolicy;
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
-use buttonwood_protocol::{Address, Amount, ChainId, ClaimMode, GroupId, Output, Quota};
+use buttonwood_protocol::{
+    Address, Amount, ChainId, ClaimMode, GroupId, Output, ProtocolVersion, Quota,
+};
 
 use crate::guards::kill_group;
 use crate::harness::{Network, TIMEOUT, TOKEN, build_command, wait_until};
-use crate::payouts::{HEADER, PAYOUT, copy_guards_to_bob, list_guards, read_column, write_file};
-use crate::wallet_errors::start_three_chains;
+use crate::payouts::{
+    HEADER, PAYOUT, copy_guards_to_bob, list_guards, read_column, test_both_versions, write_file,
+};
+use crate::wallet_errors::{start_three_chains, start_three_chains_with};
 
 const RESULTS: &str = "a.default.results.csv";
 /// At one exit a second, a payout of this many rows outlasts a test.
 const SLOW_ROW_COUNT: usize = 1_000;
 
-async fn start_slow_network() -> Network {
+async fn start_slow_network(version: ProtocolVersion) -> Network {
     let quota = Quota { exits_per_second: 1, burst_seconds: 1 };
-    Network::start_with_spec(|spec| spec.chains[0].quota = quota).await
+    Network::start_with_spec(|spec| {
+        (spec.protocol_version, spec.chains[0].quota) = (version, quota)
+    })
+    .await
 }
 
 fn write_rows(network: &Network, destinations: &[u32]) {
@@ -31,7 +38,7 @@ fn write_rows(network: &Network, destinations: &[u32]) {
 
 #[tokio::test]
 async fn results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id() {
-    let network = start_slow_network().await;
+    let network = start_slow_network(ProtocolVersion::LATEST).await;
     write_rows(&network, &[1; SLOW_ROW_COUNT]);
     let run_dry = || network.run(&format!("{PAYOUT} a.csv --dry-run"));
     assert_eq!(run_dry().expect_json()["unpaid_count"], SLOW_ROW_COUNT);
@@ -69,9 +76,11 @@ async fn results_call_no_row_unpaid_beside_a_paying_run_or_with_an_executed_id()
     }
 }
 
-#[tokio::test]
-async fn an_interrupted_run_calls_no_row_unpaid_while_its_signings_are_valid() {
-    let network = start_slow_network().await;
+test_both_versions!(an_interrupted_run_calls_no_row_unpaid_while_its_signings_are_valid);
+async fn an_interrupted_run_calls_no_row_unpaid_while_its_signings_are_valid(
+    version: ProtocolVersion,
+) {
+    let network = start_slow_network(version).await;
     let rows = [PayoutRow::from(network.build_output(1000, ClaimMode::Automatic)); SLOW_ROW_COUNT];
     let options = PayoutOptions::default();
     let payout = Payout::new(&network.client, &network.alice, ChainId(0), &rows, options).unwrap();
@@ -129,7 +138,7 @@ async fn a_destination_that_is_down_or_closed_later_holds_only_its_own_rows() {
 
 #[tokio::test]
 async fn a_started_payout_without_a_paid_row_pays_the_destinations_that_are_open() {
-    let network = start_three_chains().await;
+    let network = start_three_chains_with(ProtocolVersion::V1).await;
     write_rows(&network, &[1, 2]);
     network.run(&format!("{PAYOUT} a.csv")).expect_json();
     let funding = format!("transfer --key alice.key --chain 0 --to {}", network.bob.get_address());
@@ -144,7 +153,8 @@ async fn a_started_payout_without_a_paid_row_pays_the_destinations_that_are_open
 
 #[tokio::test]
 async fn an_unnamed_payout_resumes_by_name_after_its_first_token_is_spent() {
-    let network = Network::start().await;
+    let network =
+        Network::start_with_spec(|spec| spec.protocol_version = ProtocolVersion::V1).await;
     let (bob, recipient) = (network.bob.get_address(), buttonwood_protocol::Address([7; 20]));
     network.run("token create --key alice.key --chain 0 --index 1 --amount 9000base").expect_json();
     let rows = format!("0,{recipient},0:0,1000base\n0,{recipient},0:1,1000base");
@@ -166,7 +176,8 @@ async fn an_unnamed_payout_resumes_by_name_after_its_first_token_is_spent() {
 
 #[tokio::test]
 async fn a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute() {
-    let network = Network::start().await;
+    let network =
+        Network::start_with_spec(|spec| spec.protocol_version = ProtocolVersion::V1).await;
     write_rows(&network, &[1]);
     network.run(&format!("{PAYOUT} a.csv")).expect_json();
     let funding = format!("transfer --key alice.key --chain 0 --to {}", network.bob.get_address());
@@ -182,9 +193,9 @@ async fn a_row_is_unpaid_only_if_no_signing_of_an_earlier_run_can_execute() {
     }
 }
 
-#[tokio::test]
-async fn a_payout_reports_its_rows_after_its_source_is_closed() {
-    let network = Network::start().await;
+test_both_versions!(a_payout_reports_its_rows_after_its_source_is_closed);
+async fn a_payout_reports_its_rows_after_its_source_is_closed(version: ProtocolVersion) {
+    let network = Network::start_with_spec(|spec| spec.protocol_version = version).await;
     write_rows(&network, &[1]);
     let payout = format!("{PAYOUT} a.csv --name june");
     network.run(&payout).expect_json();
@@ -202,7 +213,8 @@ async fn a_payout_reports_its_rows_after_its_source_is_closed() {
 /// A row that executes after a recovery has voided the guards leaves this state.
 #[tokio::test]
 async fn a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guards() {
-    let network = Network::start().await;
+    let network =
+        Network::start_with_spec(|spec| spec.protocol_version = ProtocolVersion::V1).await;
     let Network { client, bob, .. } = &network;
     let (chain, recipient) = (ChainId(0), Address([7; 20]));
     let fund_bob = |amount: u32| {
@@ -237,9 +249,9 @@ async fn a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guar
     assert_eq!(client.get_balance(chain, recipient, TOKEN).await, Ok(Amount(2_000)));
 }
 
-#[tokio::test]
-async fn a_settled_payout_is_reported_while_the_aggregator_is_down() {
-    let network = Network::start().await;
+test_both_versions!(a_settled_payout_is_reported_while_the_aggregator_is_down);
+async fn a_settled_payout_is_reported_while_the_aggregator_is_down(version: ProtocolVersion) {
+    let network = Network::start_with_spec(|spec| spec.protocol_version = version).await;
     write_rows(&network, &[0, 1]);
     let command = format!("{PAYOUT} a.csv --name june");
     network.run(&command).expect_json();
@@ -259,7 +271,7 @@ async fn a_settled_payout_is_reported_while_the_aggregator_is_down() {
 
 #[tokio::test]
 async fn a_running_payout_stops_once_its_destination_blocks_the_source() {
-    let network = start_slow_network().await;
+    let network = start_slow_network(ProtocolVersion::LATEST).await;
     let row = PayoutRow::from(network.build_output(1, ClaimMode::Automatic));
     let (rows, options) = (vec![row; SLOW_ROW_COUNT], PayoutOptions::default());
     let payout = Payout::new(&network.client, &network.alice, ChainId(0), &rows, options).unwrap();

@@ -1,5 +1,6 @@
 //! `transfer --file`: validation, spreadsheet formats, interruptions and repeats.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Stdio;
 
@@ -7,17 +8,38 @@ use buttonwood_client::listings::{EntryKind, HistoryEntry, HistoryQuery, Order, 
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
 use buttonwood_client::{Client, ClientSettings, ErrorCode};
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, NodeId, Quota, TokenId, TokenListing,
-    list_replicas,
+    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, ProtocolVersion,
+    Quota, Reference, SignedOperation, TokenId, TokenListing, list_replicas,
 };
 use serde_json::{Value, json};
 
 use crate::curl::sum_series;
 use crate::harness::{Network, SUPPLY, TIMEOUT, TOKEN, build_command};
-use crate::wallets::start_usd_network;
+use crate::references::{audit_chain, upgrade_chains};
+use crate::wallets::{start_usd_network, start_usd_network_with};
 
 pub const PAYOUT: &str = "transfer --key alice.key --chain 0 --file";
 pub const HEADER: &str = "destination,recipient,token,amount";
+
+/// Runs the test function `$name` with payouts on markers, and with payouts on records.
+macro_rules! test_both_versions {
+    ($name:ident) => {
+        mod $name {
+            use buttonwood_protocol::ProtocolVersion;
+
+            #[tokio::test]
+            async fn on_markers() {
+                super::$name(ProtocolVersion::V1).await;
+            }
+
+            #[tokio::test]
+            async fn on_records() {
+                super::$name(ProtocolVersion::V2).await;
+            }
+        }
+    };
+}
+pub(crate) use test_both_versions;
 
 pub fn write_file(network: &Network, name: &str, contents: impl AsRef<[u8]>) {
     fs::write(network.directory.path().join(name), contents).unwrap();
@@ -133,9 +155,9 @@ async fn a_file_with_an_unknown_column_is_paid_only_if_that_column_is_ignored() 
     network.check_balances(100, 100).await;
 }
 
-#[tokio::test]
-async fn a_payout_is_paid_once_however_its_file_is_saved() {
-    let network = start_usd_network().await;
+test_both_versions!(a_payout_is_paid_once_however_its_file_is_saved);
+async fn a_payout_is_paid_once_however_its_file_is_saved(version: ProtocolVersion) {
+    let network = start_usd_network_with(version).await;
     let bob = network.bob.get_address();
     let original =
         format!("{HEADER},note\n1,{bob},0:0,1234.5,=1+1\n1,{bob},USD,1234.5,b\n0,{bob},usd,3,c\n");
@@ -174,9 +196,9 @@ async fn a_payout_is_paid_once_however_its_file_is_saved() {
     network.check_balances(2 * 247_200, 2 * 246_900).await;
 }
 
-#[tokio::test]
-async fn a_mistyped_name_pays_nothing() {
-    let network = start_usd_network().await;
+test_both_versions!(a_mistyped_name_pays_nothing);
+async fn a_mistyped_name_pays_nothing(version: ProtocolVersion) {
+    let network = start_usd_network_with(version).await;
     let bob = network.bob.get_address();
     // Several batches, one batch, and one base unit.
     for (file, row_count) in [("a", 150), ("b", 2), ("c", 1)] {
@@ -196,11 +218,11 @@ async fn a_mistyped_name_pays_nothing() {
     network.check_balances(2 * 153, 2 * 153).await;
 }
 
-#[tokio::test]
-async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
+test_both_versions!(a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice);
+async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice(version: ProtocolVersion) {
     // More local rows than are in flight at once, so a stopped process leaves some unpaid.
     const ROW_COUNT: u128 = 24_000;
-    let network = start_usd_network().await;
+    let network = start_usd_network_with(version).await;
     let recipients = Vec::from_iter((0..100).map(|index| Address([index; 20])));
     let get_payment = |index| ((index % 3 == 0) as u32, (index % 100) as usize, 1 + index % 7);
     let mut lines =
@@ -241,9 +263,9 @@ async fn a_killed_payout_resumes_from_a_sorted_copy_without_paying_twice() {
     network.check_balances((0..ROW_COUNT).map(|index| get_payment(index).2).sum(), 0).await;
 }
 
-#[tokio::test]
-async fn concurrent_runs_pay_a_name_and_a_file_at_most_once() {
-    let network = start_usd_network().await;
+test_both_versions!(concurrent_runs_pay_a_name_and_a_file_at_most_once);
+async fn concurrent_runs_pay_a_name_and_a_file_at_most_once(version: ProtocolVersion) {
+    let network = start_usd_network_with(version).await;
     let bob = network.bob.get_address();
     let files =
         [("a", 10, 150), ("b", 20, 150), ("c", 30, 150), ("d", 40, 150), ("e", 1, 2), ("f", 1, 1)];
@@ -280,7 +302,7 @@ async fn concurrent_runs_pay_a_name_and_a_file_at_most_once() {
 
 #[tokio::test]
 async fn a_payout_of_one_base_unit_resumes_after_its_guards() {
-    let network = start_usd_network().await;
+    let network = start_usd_network_with(ProtocolVersion::V1).await;
     let (client, bob) = (&network.client, network.bob.get_address());
     let recipient = Address([7; 20]);
     write_file(&network, "a.csv", format!("{HEADER}\n1,{recipient},USD,1base"));
@@ -379,7 +401,7 @@ async fn an_unlisted_token_is_never_read_as_a_listed_one() {
 
 #[tokio::test]
 async fn a_repeat_of_a_payout_that_paid_nothing_admits_no_mistyped_name() {
-    let network = start_usd_network().await;
+    let network = start_usd_network_with(ProtocolVersion::V1).await;
     let (bob, recipient) = (network.bob.get_address(), Address([7; 20]));
     write_file(&network, "a.csv", format!("{HEADER}\n1,{recipient},USD,100000000"));
     let run_payout = |key: &str, name: &str| {
@@ -410,9 +432,10 @@ async fn a_repeat_of_a_payout_that_paid_nothing_admits_no_mistyped_name() {
     assert_eq!(get_balance().await, Ok(Amount(50_000_000_000)));
 }
 
-#[tokio::test]
-async fn a_payout_splits_its_batches_to_fit_the_quota() {
+test_both_versions!(a_payout_splits_its_batches_to_fit_the_quota);
+async fn a_payout_splits_its_batches_to_fit_the_quota(version: ProtocolVersion) {
     let network = Network::start_with_spec(|spec| {
+        spec.protocol_version = version;
         spec.chains[0].quota = Quota { exits_per_second: 70, burst_seconds: 1 };
     });
     let network = network.await;
@@ -428,9 +451,11 @@ async fn a_payout_splits_its_batches_to_fit_the_quota() {
     network.check_balances(130 * 131 / 2, 130 * 131 / 2).await;
 }
 
-#[tokio::test]
-async fn the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout() {
-    let network = start_usd_network().await;
+test_both_versions!(the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout);
+async fn the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout(
+    version: ProtocolVersion,
+) {
+    let network = start_usd_network_with(version).await;
     let (client, chain, recipient) = (&network.client, ChainId(0), Address([7; 20]));
     let [alice, bob] = [&network.alice, &network.bob].map(|wallet| wallet.get_address());
     let move_funds = |key: &str, to: Address| {
@@ -466,9 +491,10 @@ async fn the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout() {
     assert_eq!(client.get_balance(ChainId(1), recipient, TOKEN).await, Ok(Amount(100_000_000)));
 }
 
-#[tokio::test]
-async fn runs_that_saw_different_quotas_pay_each_row_once() {
+test_both_versions!(runs_that_saw_different_quotas_pay_each_row_once);
+async fn runs_that_saw_different_quotas_pay_each_row_once(version: ProtocolVersion) {
     let network = Network::start_with_spec(|spec| {
+        spec.protocol_version = version;
         spec.chains[0].quota = Quota { exits_per_second: 30, burst_seconds: 1 };
     });
     let network = network.await;
@@ -497,7 +523,7 @@ async fn runs_that_saw_different_quotas_pay_each_row_once() {
 
 #[tokio::test]
 async fn a_payout_resumes_while_the_destination_of_a_paid_row_is_down() {
-    let network = start_usd_network().await;
+    let network = start_usd_network_with(ProtocolVersion::V1).await;
     let (client, bob, recipient) = (&network.client, network.bob.get_address(), Address([7; 20]));
     let rows = format!("0,{recipient},USD,1\n").repeat(200);
     write_file(&network, "a.csv", format!("{HEADER}\n1,{bob},USD,5\n{rows}"));
@@ -560,9 +586,9 @@ async fn the_first_rows_of_a_large_payout_do_not_wait_for_its_last() {
     assert!(first_rows.iter().max() <= last_rows.iter().min());
 }
 
-#[tokio::test]
-async fn other_invoices_with_the_same_amounts_never_count_as_paid() {
-    let network = start_usd_network().await;
+test_both_versions!(other_invoices_with_the_same_amounts_never_count_as_paid);
+async fn other_invoices_with_the_same_amounts_never_count_as_paid(version: ProtocolVersion) {
+    let network = start_usd_network_with(version).await;
     let bob = network.bob.get_address();
     let run_payout = |rows: [(u32, &str); 2], options: &str| {
         let rows = rows.map(|(amount, invoice)| format!("\n1,{bob},USD,{amount},{invoice}"));
@@ -593,8 +619,11 @@ async fn other_invoices_with_the_same_amounts_never_count_as_paid() {
 
     // An earlier release records no invoices either.
     run_payout([(1, ""), (2, "")], "--name fees").expect_json();
-    let report = run_payout([(1, "C-1"), (2, "C-2")], "--name fees").expect_json();
-    assert_eq!(report["has_unconfirmed_invoices"], true);
+    let outcome = run_payout([(1, "C-1"), (2, "C-2")], "--name fees");
+    match version {
+        ProtocolVersion::V1 => assert_eq!(outcome.expect_json()["has_unconfirmed_invoices"], true),
+        _ => _ = outcome.expect_error(7, "PAYOUT_CONFLICT", "with other invoices"),
+    }
 }
 
 #[tokio::test]
@@ -610,4 +639,62 @@ async fn a_results_file_resumes_a_payout_whose_invoices_it_has_escaped() {
     assert_eq!(get_counts(&report), [4, 0, 4]);
     assert_eq!(report["has_unconfirmed_invoices"], false);
     network.check_balances(400, 400).await;
+}
+
+#[tokio::test]
+async fn a_payout_sends_its_references_and_adds_only_its_payments_to_the_history() {
+    let network = start_usd_network().await;
+    let (alice, bob) = (network.alice.get_address(), network.bob.get_address());
+    let run_payout = |column: &str, references: [&str; 3], options: &str| {
+        let rows = [0, 1, 1].into_iter().zip(references);
+        let rows = rows.map(|(chain, reference)| format!("\n{chain},{bob},USD,1,{reference}"));
+        write_file(&network, "a.csv", format!("{HEADER},{column}{}", String::from_iter(rows)));
+        network.run(&format!("{PAYOUT} a.csv --name {options}"))
+    };
+    let references = ["=1+1", " é 2 ", ""];
+    let report = run_payout("Reference", ["a\tb", &"x".repeat(65), ""], "june");
+    report.expect_error(2, "INVALID_FILE", "2 errors");
+    let outcome = run_payout("Reference", references, "june --reference-column memo");
+    outcome.expect_error(2, "INVALID_FILE", "is missing");
+    assert_eq!(get_counts(&run_payout("Reference", references, "june").expect_json()), [3, 0, 0]);
+    assert_eq!(read_column(&network, "a.june.results.csv", "Reference"), ["'=1+1", " é 2 ", ""]);
+    let report = network.run(&format!("{PAYOUT} a.june.results.csv --name june")).expect_json();
+    assert_eq!(get_counts(&report), [3, 0, 3]);
+
+    let other = ["B-1", "B-2", "B-3"];
+    run_payout("Reference", other, "june").expect_error(7, "PAYOUT_CONFLICT", "other rows");
+    run_payout("Reference", references, "jnue").expect_error(7, "PAYOUT_REPEATED", "another name");
+    run_payout("invoice", other, "july --reference-column Invoice").expect_json();
+    network.check_balances(600, 400).await;
+
+    let history = network.run(&format!("history --chain 0 {alice}")).expect_json();
+    assert_eq!(history["entries"].as_array().unwrap().len(), 6);
+    let epochs = network.client.read_epochs(ChainId(0), Height(1), u32::MAX).await.unwrap();
+    let operations = epochs.iter().flat_map(|epoch| &epoch.record.operations);
+    let sent = operations.flat_map(|SignedOperation { operation, .. }| {
+        let outputs = operation.get_outputs().iter().flat_map(|output| &output.reference);
+        outputs.chain(operation.action.get_local_reference()).map(Reference::as_str)
+    });
+    assert_eq!(BTreeSet::from_iter(sent), ["=1+1", "é 2", "B-1", "B-2", "B-3"].into());
+    audit_chain(&network, 0);
+}
+
+#[tokio::test]
+async fn a_payout_with_references_needs_the_upgrade_and_an_earlier_one_resumes_after_it() {
+    let network = start_usd_network_with(ProtocolVersion::V1).await;
+    let bob = network.bob.get_address();
+    write_file(&network, "a.csv", format!("{HEADER},reference\n1,{bob},USD,1,A\n0,{bob},USD,2,B"));
+    let run_payout = |options: &str| network.run(&format!("{PAYOUT} a.csv --name {options}"));
+    run_payout("june").expect_error(3, "UPGRADE_REQUIRED", "chain 0");
+    run_payout("june --ignore-column reference").expect_json();
+    upgrade_chains(&network, "0");
+    run_payout("july --repeat-of june").expect_error(3, "UPGRADE_REQUIRED", "chain 1");
+    upgrade_chains(&network, "1");
+    run_payout("june").expect_error(7, "PAYOUT_CONFLICT", "--ignore-column reference");
+    assert_eq!(get_counts(&run_payout("june --ignore-column reference").expect_json()), [2, 0, 2]);
+    run_payout("july").expect_error(7, "PAYOUT_REPEATED", "another name");
+    let guard_count = list_guards(&network).await.len();
+    assert_eq!(get_counts(&run_payout("july --repeat-of june").expect_json()), [2, 0, 0]);
+    assert_eq!(list_guards(&network).await.len(), guard_count);
+    network.check_balances(600, 200).await;
 }

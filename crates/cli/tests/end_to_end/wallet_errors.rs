@@ -13,7 +13,15 @@ use crate::harness::{FIRST_POSITION, Network, TOKEN, build_command, run, wait_un
 const TRANSFER: &str = "transfer --key alice.key --chain 0";
 
 pub async fn start_three_chains() -> Network {
-    Network::start_with_spec(|spec| spec.chains.push(spec.chains[1].clone())).await
+    start_three_chains_with(buttonwood_protocol::ProtocolVersion::LATEST).await
+}
+
+pub async fn start_three_chains_with(version: buttonwood_protocol::ProtocolVersion) -> Network {
+    Network::start_with_spec(|spec| {
+        spec.protocol_version = version;
+        spec.chains.push(spec.chains[1].clone());
+    })
+    .await
 }
 
 fn format_output(network: &Network, destination: u32) -> String {

@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use buttonwood_protocol::ProtocolVersion;
 use buttonwood_protocol::{Address, Amount, ChainId, TokenListing};
 use serde_json::json;
 
@@ -10,8 +11,15 @@ use crate::harness::{Network, TOKEN, run};
 
 /// Lists `TOKEN` as `USD`, with 2 decimals.
 pub async fn start_usd_network() -> Network {
+    start_usd_network_with(ProtocolVersion::LATEST).await
+}
+
+pub async fn start_usd_network_with(version: ProtocolVersion) -> Network {
     let listing = TokenListing { token: TOKEN, symbol: "USD".to_owned(), decimals: 2 };
-    Network::start_with_spec(|spec| spec.token_listings.push(listing)).await
+    Network::start_with_spec(|spec| {
+        (spec.protocol_version, spec.token_listings) = (version, vec![listing])
+    })
+    .await
 }
 
 #[test]

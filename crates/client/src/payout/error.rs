@@ -49,6 +49,12 @@ pub enum PayoutError {
 }
 
 impl PayoutError {
+    pub(super) const SELF_REPEAT: &str = "a payout cannot repeat itself";
+    pub(super) const UNKNOWN_PREDECESSOR: &str =
+        "this wallet has no payout of that name with these rows";
+    pub(super) const UNPAID_PREDECESSOR: &str =
+        "it has paid no row; run it again first, or name the latest payout that paid";
+
     /// For a payout that a recovery has left without its guards. `paid_rows` describes what is paid.
     pub(super) fn into_unfinished(self, paid_rows: &str) -> Self {
         if let Self::Api(_) = self {

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::Payout;
+use super::name_record::NameRecord;
 use super::plan::{Batch, MAX_BATCH_ROWS};
 use crate::failure::Failure;
 use crate::{Client, DEFAULT_OPERATION_LIFETIME};
@@ -35,19 +36,27 @@ const LOOKAHEAD_PERIOD_COUNT: u64 = 30;
 /// operation is certified, which is taken to be within a minute of that epoch's timestamp.
 const UNMARKED_SIGNING_LIFETIME_MS: u64 = DEFAULT_OPERATION_LIFETIME.as_millis() as u64 + 60_000;
 
-/// The markers of one run.
+/// How a run records its signings.
+#[derive(Clone, Copy)]
+pub(super) enum SigningLog {
+    /// With the size of the run's parts, if it needs a size marker.
+    Markers(Option<usize>),
+    /// The payout's record, whose expiry it extends by periods.
+    Record(NameRecord),
+}
+
+/// The markers of one run, or the extensions of its record.
 pub(super) struct RunMarkers {
-    /// The size of this run's parts, if it needs a size marker.
-    part_size: Option<usize>,
-    /// By period, the result of the run's one call of [`Payout::execute_markers`].
+    log: SigningLog,
+    /// By period, the result of the run's one call of [`Payout::record_period`].
     results: Mutex<BTreeMap<u64, Arc<MarkerResult>>>,
 }
 
 type MarkerResult = OnceCell<Result<usize, ApiError>>;
 
 impl RunMarkers {
-    pub fn new(part_size: Option<usize>) -> Self {
-        Self { part_size, results: Mutex::default() }
+    pub fn new(log: SigningLog) -> Self {
+        Self { log, results: Mutex::default() }
     }
 }
 
@@ -72,13 +81,33 @@ impl Payout {
             client.signing_times.lock().choose_next_ms(transfer_id, default_ms).min(max_ms);
         let period = valid_until_ms / PERIOD_MS;
         let token = plan.payments[part.range.start].token;
-        let execute_markers = || Box::pin(self.execute_markers(period, markers.part_size, token));
+        let record_period = || Box::pin(self.record_period(period, markers.log, token));
         let result = markers.results.lock().entry(period).or_default().clone();
-        let max_row_count = result.get_or_init(execute_markers).await.clone()?;
+        let max_row_count = result.get_or_init(record_period).await.clone()?;
         part.range.end = part.range.end.min(part.range.start + max_row_count);
         let (chain, action) = (plan.source, plan.build_action(part));
-        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
+        let guard = match &markers.log {
+            SigningLog::Markers(_) => None,
+            SigningLog::Record(record) => Some(self.build_guard(record)),
+        };
+        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard };
         Ok(self.wallet.sign_operation(client.get_network_id(), operation))
+    }
+
+    /// Records that signings may expire in `period`, and returns their most rows.
+    async fn record_period(
+        &self,
+        period: u64,
+        log: SigningLog,
+        token: TokenId,
+    ) -> Result<usize, ApiError> {
+        match log {
+            SigningLog::Markers(part_size) => self.execute_markers(period, part_size, token).await,
+            SigningLog::Record(record) => {
+                self.extend_expiry(&record, (period + 1) * PERIOD_MS - 1, token).await?;
+                Ok(record.part_rows.into())
+            }
+        }
     }
 
     /// Returns the header of the source's latest certified epoch.

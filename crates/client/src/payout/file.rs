@@ -2,10 +2,10 @@
 
 use buttonwood_input::{
     AmountUnit, ColumnError, ColumnNames, Entry, EntryOptions, EntryParser, Row, Sheet,
-    find_invoice_column,
+    find_invoice_column, find_reference_column, parse_reference_cell,
 };
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, Registry};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, Reference, Registry};
 
 use super::{PayoutError, PayoutRow, RowError, refuse_argument};
 
@@ -23,7 +23,12 @@ pub struct PayoutFile<'a> {
     rows: Vec<Row>,
 }
 
-fn build_payment(entry: Entry, source: ChainId, registry: &Registry) -> Result<Output, ApiError> {
+fn build_payment(
+    entry: Entry,
+    reference: Option<Reference>,
+    source: ChainId,
+    registry: &Registry,
+) -> Result<Output, ApiError> {
     let Entry { chain: destination, address: recipient, token, amount } = entry;
     let cause = if registry.get_chain(destination).is_none() {
         format!("destination {destination} is not in the registry")
@@ -38,7 +43,7 @@ fn build_payment(entry: Entry, source: ChainId, registry: &Registry) -> Result<O
             token,
             amount,
             claim_mode: ClaimMode::Automatic,
-            reference: None,
+            reference,
         });
     };
     Err(refuse_argument(cause))
@@ -68,6 +73,8 @@ impl<'a> PayoutFile<'a> {
         registry: &Registry,
         options: EntryOptions,
     ) -> Result<Vec<PayoutRow<'_>>, PayoutError> {
+        let reference_column =
+            find_reference_column(&self.sheet, options).map_err(PayoutError::InvalidInput)?;
         let parser =
             EntryParser::new(&self.sheet, registry.get_token_list(), AmountUnit::Tokens, options);
         let parser = parser.map_err(PayoutError::MissingColumn)?.with_source(source);
@@ -80,8 +87,12 @@ impl<'a> PayoutFile<'a> {
         let invoice_column = find_invoice_column(&self.sheet, options.ignored_columns);
         let (mut rows, mut errors) = (Vec::with_capacity(self.rows.len()), Vec::new());
         for row in &self.rows {
-            let to_payment =
-                |entry| build_payment(entry, source, registry).map_err(|error| vec![error]);
+            let to_payment = |entry| {
+                let reference = parse_reference_cell(&row.cells, reference_column);
+                reference
+                    .and_then(|it| build_payment(entry, it, source, registry))
+                    .map_err(|error| vec![error])
+            };
             match parser.parse_row(row).and_then(to_payment) {
                 Ok(payment) => {
                     let invoice = invoice_column.and_then(|index| row.cells.get(index));

@@ -70,7 +70,7 @@ impl Payout {
         Ok(items.into_iter().zip(errors).find_map(|(item, error)| item.map(|_| error)))
     }
 
-    async fn has_naming_marker(&self) -> Result<bool, ApiError> {
+    pub(super) async fn has_naming_marker(&self) -> Result<bool, ApiError> {
         // One of another token conflicts, and so is found too.
         let marker = self.plan.build_naming_marker(self.plan.payments[0].token);
         Ok(self.look_up_guards(vec![marker]).await? != GuardState::Absent)
@@ -114,10 +114,13 @@ impl Payout {
 
     /// Returns the guards that give `name` the first position, unless another name holds that. A
     /// run that was killed after its name guards has left that position open to any name.
-    async fn check_predecessor(&self, name: &PayoutName) -> Result<Vec<Vec<Guard>>, PayoutError> {
+    pub(super) async fn check_predecessor(
+        &self,
+        name: &PayoutName,
+    ) -> Result<Vec<Vec<Guard>>, PayoutError> {
         let refuse = |cause| Err(PayoutError::InvalidRepeat { name: name.clone(), cause });
         if *name == self.plan.name {
-            return refuse("a payout cannot repeat itself");
+            return refuse(PayoutError::SELF_REPEAT);
         }
         let name_guards = self.plan.build_name_guards(name);
         let ids = (0..self.plan.batches.len()).map(|index| self.plan.derive_batch_id(name, index));
@@ -129,7 +132,7 @@ impl Payout {
             GuardState::Conflicting => false,
         };
         if !is_started {
-            return refuse("this wallet has no payout of that name with these rows");
+            return refuse(PayoutError::UNKNOWN_PREDECESSOR);
         }
         let first_guards = self.plan.build_digest_guards(name, None);
         if self.look_up_guards(first_guards.clone()).await? != GuardState::Conflicting {
@@ -138,9 +141,7 @@ impl Payout {
         // Its own predecessor is unknown, so only a paid row shows that it holds a position.
         match has_paid_row().await? {
             true => Ok(Vec::new()),
-            false => refuse(
-                "it has paid no row; run it again first, or name the latest payout that paid",
-            ),
+            false => refuse(PayoutError::UNPAID_PREDECESSOR),
         }
     }
 

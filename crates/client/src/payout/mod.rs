@@ -4,6 +4,9 @@
 //! is therefore on the source chain, and it needs no local state: after an interruption or a
 //! retriable error, run it again.
 //!
+//! On an upgraded chain, the wallet's records bind the name to the payments, and guard each row. On
+//! another chain, and for a payout that started there, self-transfers called guards and markers do.
+//!
 //! ```no_run
 //! use buttonwood_client::payout::{EntryOptions, Payout, PayoutError, PayoutFile, PayoutOptions};
 //! use buttonwood_client::protocol::ChainId;
@@ -35,8 +38,11 @@ mod guards;
 mod invoices;
 mod lookup;
 mod name;
+mod name_record;
 mod outcome;
 mod plan;
+mod record_run;
+mod record_start;
 mod run;
 mod settlement;
 mod submission;
@@ -59,7 +65,8 @@ use crate::{Client, Wallet};
 /// Equal rows are separate payments, and the order of the rows does not matter.
 #[derive(Clone, Copy, Debug)]
 pub struct PayoutRow<'a> {
-    /// Its destination may be the source chain. Its claim mode must be automatic.
+    /// Its destination may be the source chain. Its claim mode must be automatic. Payments with
+    /// different references are different.
     pub payment: Output,
     /// Tells equal payments apart, so that each keeps its outcome when the rows are reordered. It
     /// changes no transfer id.
@@ -123,6 +130,14 @@ impl Payout {
         let invoice_hash = invoices::hash_invoices(rows, wallet);
         let (client, wallet) = (client.clone(), wallet.clone());
         Ok(Self { client, wallet, options, plan, invoice_hash, outcomes })
+    }
+
+    /// Returns the payout as a run on markers sees it, with no known outcome.
+    fn remove_references(&self) -> Self {
+        let payments = self.plan.payments.iter().map(|row| Output { reference: None, ..*row });
+        let rows = Vec::from_iter(payments.map(PayoutRow::from));
+        Self::new(&self.client, &self.wallet, self.plan.source, &rows, self.options.clone())
+            .expect("the rows are as valid as with their references")
     }
 
     pub fn get_name(&self) -> &PayoutName {

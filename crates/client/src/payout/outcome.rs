@@ -94,6 +94,11 @@ impl Outcomes {
         self.lock().iter().filter(|outcome| is_match(outcome)).count()
     }
 
+    /// Attributes the payments that are known to be paid to earlier runs.
+    pub fn mark_earlier_payments(&self) {
+        self.lock().iter_mut().for_each(|outcome| outcome.is_from_earlier_run = outcome.is_paid());
+    }
+
     /// Returns the offsets in `batch` of its first consecutive unpaid payments. Only a recovery
     /// leaves a paid one after them.
     pub fn find_unpaid_offsets(&self, batch: &Batch) -> Option<Range<usize>> {

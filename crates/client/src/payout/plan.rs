@@ -74,12 +74,21 @@ pub struct Plan {
     /// The largest amount that a guard may have, by token. The wallet must hold it.
     pub guard_limits: BTreeMap<TokenId, Amount>,
     sender: Address,
-    digest: Hash,
+    pub digest: Hash,
+    /// Of the payments without their references, which is what a run on markers pays.
+    pub base_digest: Hash,
 }
 
 fn hash_parts(domain: &str, name: &str, digest: &Hash, index: usize) -> [u8; 16] {
     let hash = Sha256::digest(encode(&("buttonwood-payout-1", domain, name, digest, index as u64)));
     hash[..16].try_into().expect("a hash has 32 bytes")
+}
+
+fn hash_payments(payments: impl ExactSizeIterator<Item = Output>) -> Hash {
+    let mut hasher =
+        Sha256::new_with_prefix(encode(&(MAX_BATCH_ROWS as u32, payments.len() as u32)));
+    payments.for_each(|payment| hasher.update(encode(&payment)));
+    hasher.finalize().into()
 }
 
 fn derive_first_guard_id(name: &str) -> TransferId {
@@ -106,11 +115,16 @@ impl Plan {
         rows: &[PayoutRow],
         totals: BTreeMap<TokenId, Amount>,
     ) -> Self {
-        let get_key = |row: &Output| (row.destination, row.token, row.recipient, row.amount);
+        let get_key =
+            |row: &Output| (row.destination, row.token, row.recipient, row.amount, row.reference);
         let mut row_indexes = Vec::from_iter(0..rows.len());
         row_indexes.sort_by_key(|&index| (get_key(&rows[index].payment), rows[index].label));
         let payments = Vec::from_iter(row_indexes.iter().map(|&index| rows[index].payment));
-        let digest: Hash = Sha256::digest(encode(&(MAX_BATCH_ROWS as u32, &payments))).into();
+        let digest = hash_payments(payments.iter().copied());
+        let base_digest = match payments.iter().any(|row| row.reference.is_some()) {
+            true => hash_payments(payments.iter().map(|row| Output { reference: None, ..*row })),
+            false => digest,
+        };
         let mut guard_limits = totals.clone();
         if count_pairs(&totals) < MIN_GUARD_LIMIT.0 {
             guard_limits.insert(payments[0].token, MIN_GUARD_LIMIT);
@@ -126,6 +140,7 @@ impl Plan {
             guard_limits,
             sender,
             digest,
+            base_digest,
         };
         Self { batches: plan.build_batches(), ..plan }
     }
@@ -155,10 +170,10 @@ impl Plan {
 
     pub fn build_action(&self, batch: &Batch) -> Action {
         match self.payments[batch.range.clone()] {
-            [Output { destination, recipient, token, amount, .. }]
+            [Output { destination, recipient, token, amount, reference, .. }]
                 if destination == self.source =>
             {
-                Action::Transfer { recipient, token, amount }
+                Action::new_transfer(recipient, token, amount, reference)
             }
             ref outputs => Action::Withdraw { outputs: outputs.to_vec() },
         }
@@ -193,10 +208,24 @@ impl Plan {
         let predecessor = predecessor.map_or("", PayoutName::as_str);
         let ids = [
             hash_parts("name-marker-id", self.name.as_str(), &Hash::default(), 0),
-            hash_parts("digest-marker-id", predecessor, &self.digest, 0),
+            hash_parts("digest-marker-id", predecessor, &self.base_digest, 0),
         ];
         let action = Action::Transfer { recipient: self.sender, token, amount: Amount(1) };
         ids.map(|id| (TransferId(id), action.clone()))
+    }
+
+    pub fn has_references(&self) -> bool {
+        self.digest != self.base_digest
+    }
+
+    pub fn derive_name_guard_id(&self) -> TransferId {
+        derive_first_guard_id(self.name.as_str())
+    }
+
+    /// Returns the id of the first digest guard after `predecessor`.
+    pub fn derive_digest_guard_id(&self, predecessor: Option<&PayoutName>) -> TransferId {
+        let predecessor = predecessor.map_or("", PayoutName::as_str);
+        TransferId(hash_parts("digest-guard-id", predecessor, &self.base_digest, 0))
     }
 
     /// They conflict with those of other payments under `name`.
@@ -218,8 +247,7 @@ impl Plan {
         name: &PayoutName,
         predecessor: Option<&PayoutName>,
     ) -> Vec<Guard> {
-        let predecessor = predecessor.map_or("", PayoutName::as_str);
-        let first_id = TransferId(hash_parts("digest-guard-id", predecessor, &self.digest, 0));
+        let first_id = self.derive_digest_guard_id(predecessor);
         build_guards(name.as_str(), self.sender, &self.digest, &self.guard_limits, first_id)
     }
 }

@@ -12,6 +12,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use super::lookup::MAX_CONCURRENT_LOOKUPS;
 use super::outcome::Outcomes;
 use super::plan::{Batch, Guard, MAX_BATCH_ROWS, sum_payments};
+use super::record_run::RecordState;
+use super::submission::PartSize;
 use super::{PaymentStatus, Payout, PayoutError};
 use crate::destinations::{Refusals, check_refusals};
 use crate::failure::mark_undecided;
@@ -28,17 +30,19 @@ pub struct PayoutRun<'a> {
     pub paid_row_count: usize,
     /// Whether rows are paid, and the chain does not record that these invoices were theirs.
     pub has_unconfirmed_invoices: bool,
-    payout: &'a Payout,
+    pub(super) payout: &'a Payout,
+    /// `None` for a payout on markers, which alone uses `position_guards` and the last two fields.
+    pub(super) records: Option<RecordState>,
     /// An error only on a paused chain, whose receipts are readable although its balances are not.
-    balances: Result<BTreeMap<TokenId, Amount>, ApiError>,
-    position_guards: Vec<Vec<Guard>>,
+    pub(super) balances: Result<BTreeMap<TokenId, Amount>, ApiError>,
+    pub(super) position_guards: Vec<Vec<Guard>>,
     /// [`Payout::get_key_version`] before the look-up.
-    key_version: RegistryVersion,
+    pub(super) key_version: RegistryVersion,
     /// 1 if an unknown part may still execute. The run then uses every part's id in order, so it
     /// conflicts with that part wherever it starts.
-    max_part_rows: usize,
+    pub(super) max_part_rows: usize,
     /// Other runs may choose larger parts, unless a size marker stops them.
-    needs_single_row_marker: bool,
+    pub(super) needs_single_row_marker: bool,
 }
 
 fn list_destinations(refusals: &Refusals) -> BTreeSet<ChainId> {
@@ -50,14 +54,26 @@ impl Payout {
     /// sends nothing, and needs only the source chain: the paid rows of a destination that does not
     /// answer stay [`PaymentStatus::Sent`].
     pub async fn look_up(&self) -> Result<PayoutRun<'_>, PayoutError> {
-        self.fetch_run().await.map_err(PayoutError::into_undecided)
+        let is_upgraded = || self.client.get_registry().is_chain_upgraded(self.plan.source);
+        let was_upgraded = is_upgraded();
+        let mut result = Box::pin(self.fetch_run()).await;
+        // The receipt that conflicts with a guard may be that of this payout's record.
+        if result.is_err() && !was_upgraded && is_upgraded() {
+            result = Box::pin(self.fetch_run()).await;
+        }
+        result
     }
 
     /// Like [`Self::look_up`], but fails with `UNAVAILABLE` unless every row has settled. It reads
     /// only receipts, which need no aggregator.
     pub async fn look_up_settled(&self) -> Result<PayoutRun<'_>, PayoutError> {
         let (key_version, row_count) = (self.get_key_version(), self.plan.payments.len());
-        let start_time_ms = self.check_name().await.map_err(PayoutError::into_undecided)?;
+        let is_on_records = self.is_on_records().await.map_err(PayoutError::into_undecided)?;
+        let start_time_ms = match is_on_records {
+            true => self.fetch_record_start_ms().await,
+            false => self.check_name().await,
+        };
+        let start_time_ms = start_time_ms.map_err(PayoutError::into_undecided)?;
         if start_time_ms.is_some() {
             self.look_up_batches(true).await.map_err(mark_undecided)?;
             self.look_up_credits().await;
@@ -66,22 +82,18 @@ impl Payout {
             let message = "not every row of the payout is known to have settled";
             return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
-        let has_unconfirmed_invoices = !self.check_invoices().await?;
-        self.outcomes.lock().iter_mut().for_each(|outcome| outcome.is_from_earlier_run = true);
-        Ok(PayoutRun {
-            start_time_ms,
-            paid_row_count: row_count,
-            has_unconfirmed_invoices,
-            payout: self,
-            balances: Ok(BTreeMap::new()),
-            position_guards: Vec::new(),
-            key_version,
-            max_part_rows: 1,
-            needs_single_row_marker: false,
-        })
+        let has_unconfirmed_invoices = !is_on_records && !self.check_invoices().await?;
+        let run = PayoutRun::new(self, key_version, start_time_ms, Ok(BTreeMap::new()));
+        Ok(PayoutRun { has_unconfirmed_invoices, ..run })
     }
 
     async fn fetch_run(&self) -> Result<PayoutRun<'_>, PayoutError> {
+        // No run can have started such a payout, so this error is final.
+        self.check_upgrades().await?;
+        self.fetch_supported_run().await.map_err(PayoutError::into_undecided)
+    }
+
+    async fn fetch_supported_run(&self) -> Result<PayoutRun<'_>, PayoutError> {
         let key_version = self.get_key_version();
         // Read before the look-ups: an operation that is still in flight then cannot be both
         // debited here and counted as unpaid.
@@ -92,6 +104,9 @@ impl Payout {
             }
             false => Ok(self.fetch_balances(&self.client).await?),
         };
+        if self.is_on_records().await? {
+            return Box::pin(self.fetch_record_run(key_version, balances)).await;
+        }
         // This precedes the look-up of the rows, which then sees a part that it rules out.
         let key_recency = self.is_key_recent(key_version).await;
         let may_have_void_markers = !matches!(key_recency, Ok(false));
@@ -131,10 +146,7 @@ impl Payout {
             self.look_up_credits().await;
         }
         let has_confirmed_invoices = start_time_ms.is_none() || self.check_invoices().await?;
-        self.outcomes
-            .lock()
-            .iter_mut()
-            .for_each(|outcome| outcome.is_from_earlier_run = outcome.is_paid());
+        self.outcomes.mark_earlier_payments();
         let paid_row_count = self.outcomes.count_matching(|outcome| outcome.is_paid());
         if let Some(error) = marker_conflict.filter(|_| paid_row_count == 0) {
             return Err(error);
@@ -163,6 +175,7 @@ impl Payout {
             paid_row_count,
             has_unconfirmed_invoices: paid_row_count > 0 && !has_confirmed_invoices,
             payout: self,
+            records: None,
             balances,
             position_guards,
             key_version,
@@ -198,7 +211,29 @@ impl Payout {
     }
 }
 
-impl PayoutRun<'_> {
+impl<'a> PayoutRun<'a> {
+    /// Returns a run that takes the known paid rows for those of earlier runs, and needs no guard.
+    pub(super) fn new(
+        payout: &'a Payout,
+        key_version: RegistryVersion,
+        start_time_ms: Option<u64>,
+        balances: Result<BTreeMap<TokenId, Amount>, ApiError>,
+    ) -> Self {
+        payout.outcomes.mark_earlier_payments();
+        Self {
+            start_time_ms,
+            paid_row_count: payout.outcomes.count_matching(|outcome| outcome.is_paid()),
+            has_unconfirmed_invoices: false,
+            payout,
+            records: None,
+            balances,
+            position_guards: Vec::new(),
+            key_version,
+            max_part_rows: 1,
+            needs_single_row_marker: false,
+        }
+    }
+
     pub fn list_unpaid_payments(&self) -> Vec<Output> {
         let Payout { plan, outcomes, .. } = self.payout;
         let outcomes = outcomes.lock();
@@ -283,7 +318,8 @@ impl PayoutRun<'_> {
         // The guards need more than the rows only in a payout of one base unit.
         let mut guard_limits = self.payout.plan.guard_limits.iter();
         let covers_guards = guard_limits.all(|(token, limit)| balances[token] >= *limit);
-        if causes.is_empty() && self.paid_row_count == 0 && !covers_guards {
+        if causes.is_empty() && self.records.is_none() && self.paid_row_count == 0 && !covers_guards
+        {
             causes.push(
                 "a payout of one base unit needs a balance of 2 base units for the self-transfers \
                  that prevent a second payment, but the wallet holds 1; add one base unit to it"
@@ -342,17 +378,17 @@ impl PayoutRun<'_> {
     }
 
     async fn pay_once(&self, should_settle: bool) -> Result<(), PayoutError> {
-        let deferred = self.prepare_payment().await?;
+        let (deferred, part_size) = self.prepare_payment().await?;
         let result = if should_settle {
             // It holds each payment at most once.
             let (sender, receiver) = mpsc::unbounded();
             let sent_parts = stream::iter(self.payout.list_sent_parts()).chain(receiver);
-            let submission = self.submit_rows(deferred, Some(sender));
+            let submission = self.submit_rows(deferred, part_size, Some(sender));
             let (submitted, settled) =
                 tokio::join!(submission, self.payout.settle_parts(self.key_version, sent_parts));
             submitted.and(settled)
         } else {
-            self.submit_rows(deferred, None).await
+            self.submit_rows(deferred, part_size, None).await
         };
         if result.is_err() {
             self.payout.refresh_key_version().await;
@@ -364,25 +400,32 @@ impl PayoutRun<'_> {
     async fn submit_rows(
         &self,
         deferred: BTreeSet<ChainId>,
+        part_size: PartSize,
         sent_parts: Option<mpsc::UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        let (limits, needs_marker) =
-            ((self.key_version, self.max_part_rows), self.needs_single_row_marker);
         self.payout
-            .submit_unpaid_batches(limits, needs_marker, &deferred, sent_parts.clone())
+            .submit_unpaid_batches(self.key_version, part_size, &deferred, sent_parts.clone())
             .await?;
         if deferred.is_empty() {
             return Ok(());
         }
         let refusals = self.record_refusals(&self.payout.client).await;
         self.payout
-            .submit_unpaid_batches(limits, needs_marker, &list_destinations(&refusals), sent_parts)
+            .submit_unpaid_batches(
+                self.key_version,
+                part_size,
+                &list_destinations(&refusals),
+                sent_parts,
+            )
             .await?;
         check_refusals(refusals.values())
     }
 
-    /// Returns the result of [`Self::check_start`].
-    async fn prepare_payment(&self) -> Result<BTreeSet<ChainId>, PayoutError> {
+    /// Returns the result of [`Self::check_start`], and the size of the run's parts.
+    async fn prepare_payment(&self) -> Result<(BTreeSet<ChainId>, PartSize), PayoutError> {
+        let (max_rows, needs_single_row_marker) =
+            (self.max_part_rows, self.needs_single_row_marker);
+        let by_quota = PartSize::ByQuota { max_rows, needs_single_row_marker };
         let Payout { client, options, plan, outcomes, .. } = self.payout;
         let held_token =
             self.balances.iter().flatten().find(|(_, balance)| **balance > Amount::ZERO);
@@ -412,18 +455,26 @@ impl PayoutRun<'_> {
                     result => result.map_err(PayoutError::into_undecided)?,
                 }
             }
-            return Ok(BTreeSet::new());
+            return Ok((BTreeSet::new(), by_quota));
         };
         let deferred = self.check_start().await?;
-        match Box::pin(self.execute_or_replace_guards(token)).await {
+        let result = match &self.records {
+            Some(state) => {
+                Box::pin(self.payout.start_record_run(state, token)).await.map(PartSize::Recorded)
+            }
+            None => Box::pin(self.execute_or_replace_guards(token)).await.map(|()| by_quota),
+        };
+        match result {
             Err(error) if self.start_time_ms.is_some() => Err(error.into_undecided()),
             Err(error @ PayoutError::Api(_)) => Err(error),
             result => {
                 // A concurrent run may pay any row, so the look-up no longer holds.
                 outcomes.set_unpaid_status(0..plan.payments.len(), PaymentStatus::Unknown);
-                result?;
-                Box::pin(self.check_recovery_markers()).await.map_err(mark_undecided)?;
-                Ok(deferred)
+                let part_size = result?;
+                if self.records.is_none() {
+                    Box::pin(self.check_recovery_markers()).await.map_err(mark_undecided)?;
+                }
+                Ok((deferred, part_size))
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Action, ChainId, OperationReceipt, Quota, RegistryVersion, TransferId};
+use buttonwood_protocol::{Action, ChainId, OperationReceipt, RegistryVersion, TransferId};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
@@ -14,7 +14,8 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, timeout};
 
 use super::Payout;
-use super::expiry_markers::RunMarkers;
+use super::expiry_markers::{RunMarkers, SigningLog};
+use super::name_record::NameRecord;
 use super::plan::{Batch, MAX_BATCH_ROWS};
 
 const MAX_SUBMITTED_ROWS: usize = 10_000;
@@ -29,13 +30,41 @@ fn needs_later_signing(error: &ApiError) -> bool {
     error.code == ErrorCode::Expired || error.find_refusal_time_ms().is_some()
 }
 
-/// Returns the most exits that may be in flight, which is at least 1.
-fn compute_exit_limit(mut quota: Quota) -> usize {
-    quota.burst_seconds = quota.burst_seconds.min(MAX_QUOTA_WAIT_SECONDS);
-    quota.get_burst_exits().clamp(1, MAX_SUBMITTED_ROWS as u64) as usize
+/// How a run divides batches into parts.
+#[derive(Clone, Copy)]
+pub(super) enum PartSize {
+    /// On markers: as the quota allows, up to `max_rows`.
+    ByQuota {
+        max_rows: usize,
+        needs_single_row_marker: bool,
+    },
+    Recorded(NameRecord),
 }
 
 impl Payout {
+    /// Returns the most exits that may be in flight, which is at least 1.
+    pub(super) fn compute_exit_limit(&self) -> usize {
+        let quota = self.client.get_registry().get_chain(self.plan.source).map(|it| it.quota);
+        let mut quota = quota.unwrap_or_default();
+        quota.burst_seconds = quota.burst_seconds.min(MAX_QUOTA_WAIT_SECONDS);
+        quota.get_burst_exits().clamp(1, MAX_SUBMITTED_ROWS as u64) as usize
+    }
+
+    /// [`Self::submit_action`] for an id of which a concurrent run may have had a later signing refused.
+    pub(super) async fn submit_with_renewal(
+        &self,
+        transfer_id: TransferId,
+        action: Action,
+    ) -> Result<(), ApiError> {
+        match self.submit_action(transfer_id, action.clone()).await {
+            Err(error) if needs_later_signing(&error) => {
+                self.submit_action(transfer_id, action).await
+            }
+            result => result,
+        }
+        .map(drop)
+    }
+
     /// Signs anew, so that the refusal of an earlier run does not cover this attempt.
     pub(super) async fn submit_action(
         &self,
@@ -52,18 +81,22 @@ impl Payout {
     /// destination's refusal stops only its own batches.
     pub(super) async fn submit_unpaid_batches(
         &self,
-        (key_version, max_part_rows): (RegistryVersion, usize),
-        needs_single_row_marker: bool,
+        key_version: RegistryVersion,
+        part_size: PartSize,
         skipped_destinations: &BTreeSet<ChainId>,
         sent_parts: Option<UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        let quota = self.client.get_registry().get_chain(self.plan.source).map(|it| it.quota);
-        let (batches, exit_limit) =
-            (&self.plan.batches, compute_exit_limit(quota.unwrap_or_default()));
+        let (batches, exit_limit) = (&self.plan.batches, self.compute_exit_limit());
         let (first_error, sent_parts) = (&Mutex::new(None), &sent_parts);
-        let part_size = if needs_single_row_marker { 1 } else { exit_limit };
-        let splits_batch = batches.iter().any(|batch| batch.range.len() > part_size);
-        let markers = &RunMarkers::new(splits_batch.then_some(part_size));
+        let (max_part_rows, log) = match part_size {
+            PartSize::ByQuota { max_rows, needs_single_row_marker } => {
+                let marked_size = if needs_single_row_marker { 1 } else { exit_limit };
+                let splits_batch = batches.iter().any(|batch| batch.range.len() > marked_size);
+                (max_rows.min(exit_limit), SigningLog::Markers(splits_batch.then_some(marked_size)))
+            }
+            PartSize::Recorded(record) => (record.part_rows.into(), SigningLog::Record(record)),
+        };
+        let markers = &RunMarkers::new(log);
         let (first_refusal, failed_reads) = (&Mutex::new(None), &Mutex::default());
         let submit_batch = |index: usize| async move {
             let batch = &batches[index];
@@ -71,7 +104,7 @@ impl Payout {
                 && first_error.lock().is_none()
                 && self.get_key_version() == key_version
             {
-                let max_row_count = exit_limit.min(max_part_rows).min(offsets.len());
+                let max_row_count = max_part_rows.min(offsets.len());
                 let part = batch.build_part(offsets.start, max_row_count);
                 if let Some(error) = Box::pin(self.find_new_refusal(&part, failed_reads)).await {
                     self.outcomes.record_error(part.range, &error);

@@ -10,6 +10,7 @@ mod mock_server;
 mod overload;
 mod payouts;
 mod prefetching;
+mod record_payouts;
 mod settlement;
 mod submitter;
 mod wire;

@@ -28,6 +28,8 @@ pub struct MockChains {
     epochs: BTreeMap<ChainId, Vec<Epoch>>,
     receipts: BTreeMap<(ChainId, TransferId), OperationReceipt>,
     credits: BTreeMap<(ChainId, Position), ClaimReceipt>,
+    /// Of every wallet and chain together.
+    records: BTreeMap<RecordKey, WalletRecord>,
 }
 
 fn build_empty_page<Item, Cursor>() -> CursorPage<Item, Cursor> {
@@ -35,8 +37,8 @@ fn build_empty_page<Item, Cursor>() -> CursorPage<Item, Cursor> {
 }
 
 impl MockChains {
-    pub fn new(chain_count: u32) -> Self {
-        let mut network = TestNetwork::new(chain_count, BALANCE, Position(0));
+    pub fn new(chain_count: u32, version: ProtocolVersion) -> Self {
+        let mut network = TestNetwork::from_version(chain_count, BALANCE, Position(0), version);
         network.certify_headers(&[]);
         let epochs = (0..chain_count).map(|chain| (ChainId(chain), Vec::new())).collect();
         Self {
@@ -45,6 +47,7 @@ impl MockChains {
             epochs,
             receipts: BTreeMap::new(),
             credits: BTreeMap::new(),
+            records: BTreeMap::new(),
         }
     }
 
@@ -70,6 +73,8 @@ impl MockChains {
         claims: Vec<ClaimBundle>,
         operations: Vec<SignedOperation>,
     ) {
+        let changes = operations.iter().flat_map(|it| it.operation.action.get_record_changes());
+        self.records.extend(changes.map(|change| (change.key, change.record.clone())));
         let batch = LedgerBatch::new(&operations);
         let mut input = self.network.build_input(chain.0, claims, batch.withdrawals.clone());
         input.timestamp_ms -= self.epoch_lag_ms;
@@ -119,15 +124,34 @@ impl MockChains {
         let accepted = operations.iter().filter(|signed| {
             let outputs = signed.operation.get_outputs();
             !self.receipts.contains_key(&get_key(signed))
+                && self.meets_preconditions(&signed.operation)
                 && outputs.first().is_none_or(|output| output.amount != OVERDRAFT)
         });
         let accepted = Vec::from_iter(accepted.cloned());
         if !accepted.is_empty() {
             self.certify_epoch(chain, Vec::new(), accepted);
         }
-        let refuse = || ApiError::new(ErrorCode::InsufficientBalance, "overdraft");
-        let receipts = operations.iter().map(|signed| self.receipts.get(&get_key(signed)).cloned());
-        ChainReply::SubmitOperations(receipts.map(|receipt| receipt.ok_or_else(refuse)).collect())
+        let find_result = |signed: &SignedOperation| match self.receipts.get(&get_key(signed)) {
+            Some(receipt) if !receipt.is_for(signed) => {
+                Err(ApiError::new(ErrorCode::TransferIdConflict, "other contents"))
+            }
+            Some(receipt) => Ok(receipt.clone()),
+            None if self.meets_preconditions(&signed.operation) => {
+                Err(ApiError::new(ErrorCode::InsufficientBalance, "overdraft"))
+            }
+            None => Err(ApiError::new(ErrorCode::PreconditionFailed, "another record")),
+        };
+        ChainReply::SubmitOperations(operations.iter().map(find_result).collect())
+    }
+
+    /// No call of a test holds two changes of one record.
+    fn meets_preconditions(&self, operation: &Operation) -> bool {
+        let has_run_id = |guard: &RecordGuard| {
+            self.records.get(&guard.key).is_some_and(|record| record.run_id == guard.run_id)
+        };
+        let mut changes = operation.action.get_record_changes().iter();
+        operation.guard.as_deref().is_none_or(has_run_id)
+            && changes.all(|change| self.records.get(&change.key) == change.expected.as_ref())
     }
 
     fn submit_claim(
@@ -270,6 +294,9 @@ impl MockChains {
                 header_hash: [9; 32],
                 certified_height: self.get_height(chain),
             }),
+            ChainRequest::GetRecords(call) => ChainReply::GetRecords(
+                call.keys.iter().map(|key| self.records.get(key).cloned()).collect(),
+            ),
             ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
             ChainRequest::ListExitPositions(_) => ChainReply::ListExitPositions(build_empty_page()),
             ChainRequest::FilterUnclaimed(_) => ChainReply::FilterUnclaimed(build_empty_page()),

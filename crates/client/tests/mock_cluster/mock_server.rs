@@ -178,7 +178,12 @@ pub struct MockServer {
 impl MockServer {
     /// Starts a server for a new network of three chains.
     pub async fn start() -> Self {
-        Self::start_with(Arc::new(Mutex::new(MockChains::new(3))), GatewaySettings::default()).await
+        Self::start_with_version(ProtocolVersion::V1).await
+    }
+
+    pub async fn start_with_version(version: ProtocolVersion) -> Self {
+        let chains = Arc::new(Mutex::new(MockChains::new(3, version)));
+        Self::start_with(chains, GatewaySettings::default()).await
     }
 
     /// Starts another server for the same network.

@@ -1,4 +1,4 @@
-//! Payouts as time passes, and across a recovery.
+//! Payouts on markers as time passes, and across a recovery.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use buttonwood_client::{Client, ErrorCode, RetryPolicy};
 
 use crate::mock_server::*;
 
-const SOURCE: ChainId = ChainId(0);
-const MINUTE: Duration = Duration::from_secs(60);
+pub const SOURCE: ChainId = ChainId(0);
+pub const MINUTE: Duration = Duration::from_secs(60);
 
 async fn build_payout(server: &MockServer) -> Payout {
     let rows = [1, 2].map(|destination| {
@@ -21,7 +21,7 @@ async fn build_payout(server: &MockServer) -> Payout {
         .unwrap()
 }
 
-fn take_submitted_operations(server: &MockServer) -> Vec<SignedOperation> {
+pub fn take_submitted_operations(server: &MockServer) -> Vec<SignedOperation> {
     let requests = std::mem::take(&mut server.lock_state().requests);
     let operations = requests.into_iter().flat_map(|request| match request {
         ChainRequest::SubmitOperations(call) => call.operations,
@@ -36,7 +36,7 @@ fn take_row_signings(server: &MockServer) -> Vec<SignedOperation> {
     operations
 }
 
-fn set_quota(server: &MockServer, quota: Quota) {
+pub fn set_quota(server: &MockServer, quota: Quota) {
     let network = &mut server.lock_chains().network;
     let update = network.sign_update(RegistryChange::SetChainQuota { chain: SOURCE, quota });
     network.registry.apply_entry(RegistryEntry { update, retirement: None }).unwrap();
@@ -55,7 +55,7 @@ async fn record_operations() -> (Vec<SignedOperation>, SignedOperation, SignedOp
 }
 
 /// Certifies an epoch of `operations`, `delay` after the previous one.
-fn certify_after(server: &MockServer, delay: Duration, operations: Vec<SignedOperation>) {
+pub fn certify_after(server: &MockServer, delay: Duration, operations: Vec<SignedOperation>) {
     let mut chains = server.lock_chains();
     chains.network.genesis.time_ms += delay.as_millis() as u64;
     chains.certify_epoch(SOURCE, Vec::new(), operations);
@@ -92,17 +92,17 @@ async fn without_a_marker_a_row_is_unknown_for_a_lifetime_after_the_last_operati
 }
 
 /// Its rows pay the amounts 1 to 3 on chain 1, in one batch.
-fn build_named_payout(client: &Client, name: &str) -> Payout {
+pub fn build_named_payout(client: &Client, name: &str) -> Payout {
     let rows = [1, 2, 3].map(|amount| PayoutRow::from(build_payment(amount)));
     let options = PayoutOptions { name: name.parse().ok(), repeat_of: None };
     Payout::new(client, &get_wallet(), SOURCE, &rows, options).unwrap()
 }
 
-fn build_payment(amount: u128) -> Output {
+pub fn build_payment(amount: u128) -> Output {
     Output { claim_mode: ClaimMode::Automatic, ..build_output(1, amount) }
 }
 
-fn list_paid_amounts(server: &MockServer) -> Vec<u128> {
+pub fn list_paid_amounts(server: &MockServer) -> Vec<u128> {
     server.lock_chains().list_exits(SOURCE).iter().map(|exit| exit.payment.amount.0).collect()
 }
 
@@ -341,7 +341,7 @@ async fn build_payout_without_old_certificates(server: &MockServer) -> Payout {
 }
 
 #[track_caller]
-fn check_retriable_error(result: Result<(), PayoutError>, cause: &str) {
+pub fn check_retriable_error(result: Result<(), PayoutError>, cause: &str) {
     assert!(
         matches!(&result, Err(PayoutError::Api(error))
             if error.is_retriable() && error.message.contains(cause)),
@@ -401,7 +401,7 @@ async fn no_whole_batch_is_sent_after_a_run_without_old_certificates() {
     assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
 }
 
-fn list_signed_row_counts(server: &MockServer) -> Vec<usize> {
+pub fn list_signed_row_counts(server: &MockServer) -> Vec<usize> {
     take_row_signings(server).iter().map(|signed| signed.operation.get_outputs().len()).collect()
 }
 
@@ -490,7 +490,7 @@ async fn pay_under_another_name(client: &Client) {
 }
 
 #[track_caller]
-fn check_no_row_is_paid_twice(server: &MockServer) {
+pub fn check_no_row_is_paid_twice(server: &MockServer) {
     let amounts = list_paid_amounts(server);
     assert_eq!(BTreeSet::from_iter(&amounts).len(), amounts.len(), "paid the amounts {amounts:?}");
 }

@@ -413,7 +413,7 @@ async fn searches_skip_a_silent_closed_chain_until_it_answers_a_probe() {
 #[tokio::test]
 async fn a_replicas_port_spaces_its_status_fetches_by_the_chain_count() {
     let server = MockServer::start().await;
-    *server.lock_chains() = MockChains::new(400);
+    *server.lock_chains() = MockChains::new(400, buttonwood_protocol::ProtocolVersion::V1);
     let started_at = std::time::Instant::now();
     for _ in 0..4 {
         assert_eq!(post_json(&server, "GetNetworkStatus", json!({})).await.0, 200);
