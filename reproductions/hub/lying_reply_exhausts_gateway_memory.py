@@ -39,7 +39,7 @@ def test_reply(network):
 
     def repeat_read():
         while True:
-            network.call_api("ReadEpochs", {"chain": member, "fromHeight": 1})
+            network.call_api("ReadEpochs", {"chain": member, "fromHeight": 1, "protocolVersion": 2})
 
     def measure_transfers(seconds):
         deadline, durations = time.monotonic() + seconds, []

@@ -238,3 +238,17 @@ fn the_signature_and_the_ledger_hash_cover_a_guard_and_the_content_hash_does_not
         assert_ne!(hash_ledger(&changed), hash_ledger(&signed));
     }
 }
+
+#[test]
+fn operations_match_the_test_vectors() {
+    let lines = include_str!("version_2_vectors.txt").lines().filter(|line| !line.starts_with('#'));
+    let vectors = Vec::from_iter(lines.map(|line| Vec::from_iter(line.split(' '))));
+    assert_eq!(vectors.len(), 5);
+    for vector in vectors {
+        let signed = decode::<SignedOperation>(&hex::decode(vector[1]).unwrap()).unwrap();
+        assert!(signed.build_check(NetworkId([7; 32])).is_valid(), "{}", vector[0]);
+        let ledger_hash = LedgerBatch::new(std::slice::from_ref(&signed)).compute_ledger_hash();
+        let actual = [&encode(&signed)[..], &signed.compute_content_hash(), &ledger_hash];
+        assert_eq!(actual.map(hex::encode), vector[1..], "{}", vector[0]);
+    }
+}
