@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use buttonwood_messages::listing::{EntryId, EntryKind};
-use buttonwood_protocol::{Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height};
+use buttonwood_protocol::{Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, Reference};
 use buttonwood_storage::{
     Direction, PostingIndex, PostingMatches, PostingQuery, PostingStorage, StorageError, Store,
     StoreView,
@@ -69,10 +69,15 @@ fn build_recipient_key(destination: ChainId, recipient: Address) -> [u8; 24] {
     key
 }
 
+/// Returns the key of the entries of `wallet` with `reference`. It is longer than an address.
+fn build_reference_key(wallet: Address, reference: &Reference) -> Vec<u8> {
+    [&wallet.0, reference.as_bytes()].concat()
+}
+
 /// A search may also return items of other wallets, which the caller drops when it reads them.
 #[derive(Clone)]
 pub struct WalletIndex {
-    /// From an address to entry ids.
+    /// From an address, or from an address and a reference, to entry ids.
     entries: PostingIndex,
     /// From a destination and a recipient to exit positions.
     recipients: PostingIndex,
@@ -106,18 +111,48 @@ impl WalletIndex {
         let build_id = |kind, index| EntryLocation { height, kind, index }.to_id().0;
         for (index, Exit { payment, .. }) in (0..).zip(&epoch.credits) {
             let id = build_id(EntryKind::Received, index);
-            self.entries.add_item(store, storage, id, &[&payment.recipient.0]);
+            self.add_entry(store, storage, id, payment.recipient, payment.reference.as_ref());
         }
-        for &LocalPayment { operation_index, kind, recipient, .. } in &operations.local_payments {
+        for payment in &operations.local_payments {
+            let &LocalPayment { operation_index, kind, recipient, .. } = payment;
             let (sender, _) = operations.keys[operation_index as usize];
             let id = build_id(kind, operation_index);
-            self.entries.add_item(store, storage, id, &[&sender.0, &recipient.0]);
+            if let Some(reference) = &payment.reference {
+                let keys = [sender, recipient].map(|wallet| build_reference_key(wallet, reference));
+                let keys: [&[u8]; 4] = [&sender.0, &recipient.0, &keys[0], &keys[1]];
+                self.entries.add_item(store, storage, id, &keys);
+            } else {
+                self.entries.add_item(store, storage, id, &[&sender.0, &recipient.0]);
+            }
         }
         for (index, exit) in (0..).zip(&epoch.exits) {
             let id = build_id(EntryKind::Sent, index);
-            self.entries.add_item(store, storage, id, &[&exit.payment.sender.0]);
+            self.add_entry(
+                store,
+                storage,
+                id,
+                exit.payment.sender,
+                exit.payment.reference.as_ref(),
+            );
             let key = build_recipient_key(exit.destination, exit.payment.recipient);
             self.recipients.add_item(store, storage, exit.position.0, &[&key]);
+        }
+    }
+
+    fn add_entry(
+        &mut self,
+        store: &mut Store,
+        storage: PostingStorage,
+        id: u64,
+        wallet: Address,
+        reference: Option<&Reference>,
+    ) {
+        match reference {
+            Some(reference) => {
+                let key = build_reference_key(wallet, reference);
+                self.entries.add_item(store, storage, id, &[&wallet.0, &key]);
+            }
+            None => self.entries.add_item(store, storage, id, &[&wallet.0]),
         }
     }
 
@@ -130,13 +165,15 @@ impl WalletIndex {
     pub fn search_entries(
         &self,
         view: &StoreView,
-        wallet: Address,
+        (wallet, reference): (Address, Option<Reference>),
         kinds: &[EntryKind],
         (ids, direction): (Range<u64>, Direction),
         max_count: usize,
     ) -> Result<PostingMatches, StorageError> {
         let is_selected = &|id| kinds.contains(&EntryLocation::from_id(EntryId(id)).kind);
-        let query = PostingQuery { key: &wallet.0, items: ids, direction, max_count, is_selected };
+        let key =
+            reference.map_or_else(|| wallet.0.to_vec(), |it| build_reference_key(wallet, &it));
+        let query = PostingQuery { key: &key, items: ids, direction, max_count, is_selected };
         self.entries.search(view, &query)
     }
 

@@ -29,6 +29,9 @@ pub enum ListingCommand {
         /// Only entries of these kinds
         #[arg(long = "kind", value_delimiter = ',', value_name = "KIND")]
         kinds: Vec<Kind>,
+        /// Only entries with exactly this reference. Anyone can send any reference
+        #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+        reference: Option<Reference>,
         #[arg(long)]
         oldest_first: bool,
         #[command(flatten)]
@@ -109,7 +112,7 @@ pub async fn run_command(
         print_notice("chains that run other software are not searched");
     }
     match command {
-        ListingCommand::History { wallet, kinds, oldest_first, page } => {
+        ListingCommand::History { wallet, kinds, reference, oldest_first, page } => {
             let kinds = kinds.into_iter().map(|kind| match kind {
                 Kind::Sent => EntryKind::Sent,
                 Kind::Received => EntryKind::Received,
@@ -121,6 +124,7 @@ pub async fn run_command(
                 wallet: wallet.address,
                 kinds: kinds.collect(),
                 order: if oldest_first { Order::OldestFirst } else { Order::NewestFirst },
+                reference,
             };
             let (page, error) =
                 read_pages(page, async |page| client.list_history(&query, page).await).await?;

@@ -2,7 +2,7 @@
 //!
 //! Only certificates are verified. For a transfer's receipt, call `get_transfer_status`.
 
-use buttonwood_api::field::{decode_field, require_field};
+use buttonwood_api::field::{decode_field, describe_reference, require_field};
 pub use buttonwood_api::listing::{TransferMatch, UnclaimedTransfer};
 use buttonwood_api::listing::{describe_entry_kind, describe_order, format_checked_page_token};
 use buttonwood_api::proto;
@@ -10,7 +10,7 @@ pub use buttonwood_messages::listing::{
     EntryKind, EpochSummary, HistoryEntry, MAX_PAGE_ITEMS, Order, TokenHolding,
 };
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Address, Amount, ChainId, Height, TokenId, TransferId};
+use buttonwood_protocol::{Address, Amount, ChainId, Height, Reference, TokenId, TransferId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
@@ -58,6 +58,8 @@ pub struct HistoryQuery {
     /// Empty asks for every kind.
     pub kinds: Vec<EntryKind>,
     pub order: Order,
+    /// Lists only the entries with exactly this reference.
+    pub reference: Option<Reference>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,8 +143,13 @@ impl Client {
                 order: describe_order(query.order),
                 page_size: page.size,
                 page_token: page.get_token(),
+                reference: describe_reference(query.reference.as_ref()),
             };
-            let response = server.stub.list_history(request).await?.into_owned();
+            let mut response = server.stub.list_history(request).await?.into_owned();
+            // A gateway of release 0.3.0 ignores the request's reference.
+            if let Some(reference) = &query.reference {
+                response.entries.retain(|entry| entry.reference == reference.as_str());
+            }
             parse_page(page, &response.entries, TryInto::try_into, &response.next_page_token, &[])
         });
         call.await

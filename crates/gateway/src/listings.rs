@@ -1,7 +1,7 @@
 //! The paged calls that one chain answers: wallet history, certificates and the balance tree.
 
 use buttonwood_api::field::{
-    check_length, encode_field, parse_address, parse_chain, parse_optional_height,
+    check_length, encode_field, parse_address, parse_chain, parse_optional_height, parse_reference,
 };
 use buttonwood_api::listing::{
     HistoryAnchor, format_checked_page_token, format_page_token, parse_entry_kind,
@@ -40,6 +40,7 @@ impl Gateway {
             order,
             after,
             max_count: parse_page_size(request.page_size)?,
+            reference: parse_reference("reference", &request.reference)?,
         };
         let page = self.call_chain(client, chain, call.max_count as usize, call).await?;
         let next_page_token = match (page.entries.next, page.entries.items.last()) {
@@ -90,8 +91,14 @@ impl Gateway {
                 && anchor == Some(self.fetch_epoch_anchor(client, chain, height).await?)
         } else {
             let (kinds, after) = (EntryKind::ALL.into(), id.0.checked_sub(1).map(EntryId));
-            let call =
-                ListHistory { wallet, kinds, order: Order::OldestFirst, after, max_count: 1 };
+            let call = ListHistory {
+                wallet,
+                kinds,
+                order: Order::OldestFirst,
+                after,
+                max_count: 1,
+                reference: None,
+            };
             let page = self.call_chain(client, chain, 1, call).await?;
             page.entries.items.first().is_some_and(|entry| {
                 entry.id == id && anchor.is_none_or(|it| it == HistoryAnchor::from_entry(entry))

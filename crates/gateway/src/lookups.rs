@@ -191,7 +191,7 @@ impl Gateway {
         let mut after = None;
         loop {
             let (kinds, order) = (EntryKind::ALL.to_vec(), Order::NewestFirst);
-            let call = ListHistory { wallet, kinds, order, after, max_count: 1 };
+            let call = ListHistory { wallet, kinds, order, after, max_count: 1, reference: None };
             let entries = self.call_chain(client, chain, 1, call).await?.entries;
             if !entries.items.is_empty() {
                 return Ok(true);

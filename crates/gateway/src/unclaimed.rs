@@ -137,7 +137,14 @@ impl Listing<'_> {
         let Self { gateway, client, chain: source, wallet, .. } = *self;
         let (kinds, after) = (vec![EntryKind::Sent], parse_page_token(token)?);
         let max_count = MAX_PAGE_ITEMS as u32;
-        let call = ListHistory { wallet, kinds, order: Order::NewestFirst, after, max_count };
+        let call = ListHistory {
+            wallet,
+            kinds,
+            order: Order::NewestFirst,
+            after,
+            max_count,
+            reference: None,
+        };
         let sent = gateway.call_chain(client, source, MAX_PAGE_ITEMS, call).await?.entries;
         let mut destinations = BTreeMap::<ChainId, BTreeMap<Position, EntryId>>::new();
         for entry in sent.items.iter().take(MAX_PAGE_ITEMS) {

@@ -85,6 +85,8 @@ pub struct ListHistory {
     pub order: Order,
     pub after: Option<EntryId>,
     pub max_count: u32,
+    /// Lists only the entries with exactly this reference.
+    pub reference: Option<Reference>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use buttonwood_aggregator::AggregatorSettings;
 use buttonwood_chain::{ChainSettings, EpochCadence};
 use buttonwood_node::NodeContext;
-use buttonwood_protocol::{Position, Quota};
+use buttonwood_protocol::{Position, ProtocolVersion, Quota};
 use buttonwood_replication::ReplicationSettings;
 use buttonwood_runtime::simulation::SimulationSettings;
 use rand::{RngExt, SeedableRng};
@@ -26,6 +26,8 @@ pub struct Configuration {
     pub relayer_count: u16,
     pub quota: Quota,
     pub first_position: Position,
+    /// Of the genesis. With version 1, the operator upgrades most chains during the faults.
+    pub protocol_version: ProtocolVersion,
     /// Whether the workload sends withdrawals that fill whole epochs.
     pub has_bursts: bool,
     /// Whether the nodes share hosts whose supervisors follow a controller. Otherwise each has its own.
@@ -61,6 +63,7 @@ impl Configuration {
             relayer_count: 2,
             quota: Quota::default(),
             first_position: Position(0),
+            protocol_version: ProtocolVersion::V2,
             has_bursts: false,
             has_controller: false,
             has_recovery: false,
@@ -125,6 +128,7 @@ impl Configuration {
             relayer_count: random.random_range(1..=2),
             quota: if has_small_quota { small_quota } else { Quota::default() },
             first_position: Position(choose(random, &[0, 0, u64::from(u32::MAX) - 20])),
+            protocol_version: if seed % 11 < 4 { ProtocolVersion::V1 } else { ProtocolVersion::V2 },
             has_bursts,
             has_controller: false,
             has_recovery: false,

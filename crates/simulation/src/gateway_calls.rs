@@ -250,6 +250,7 @@ impl Client {
             order: describe_order(call.order),
             page_size: Some(call.max_count),
             page_token: format_page_token(call.after),
+            reference: buttonwood_api::field::describe_reference(call.reference.as_ref()),
         };
         let response: proto::ListHistoryResponse =
             self.post_request("ListHistory", request).await?;

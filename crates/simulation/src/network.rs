@@ -59,6 +59,7 @@ impl Network {
             relayer_count: configuration.relayer_count,
             gateway_count: (CLIENTS.len() + GATEWAYS.len()) as u16,
             attestation_threshold: configuration.attestation_threshold,
+            protocol_version: configuration.protocol_version,
             signing_keys: Some(SigningKeys {
                 operator: derive_key("operator", 0),
                 aggregator: derive_key("aggregator", 0),

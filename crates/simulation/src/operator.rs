@@ -26,6 +26,7 @@ pub enum OperatorCommand {
         is_active: bool,
     },
     CloseChain(ChainId),
+    UpgradeChain(ChainId),
     SetChainQuota {
         chain: ChainId,
         quota: Quota,
@@ -69,6 +70,7 @@ impl OperatorCommand {
                 admin.set_chain_active(chain, is_active).await
             }
             Self::CloseChain(chain) => admin.close_chain(chain).await,
+            Self::UpgradeChain(chain) => admin.upgrade_chains(&[chain]).await,
             Self::SetChainQuota { chain, quota } => {
                 admin
                     .set_chain_quota(chain, quota.exits_per_second, Some(quota.burst_seconds))

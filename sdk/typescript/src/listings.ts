@@ -103,7 +103,11 @@ export function createHistoryFetcher(query: HistoryQuery): FetchPage<HistoryEntr
   request.kinds = [...request.kinds];
   return async (service, pageToken, signal) => {
     const response = await service.listHistory({ ...request, pageToken }, { signal });
-    const items = response.entries.map((entry) => ({
+    // A gateway of release 0.3.0 ignores the request's reference.
+    const entries = response.entries.filter(
+      ({ reference }) => request.reference === "" || reference === request.reference,
+    );
+    const items = entries.map((entry) => ({
       ...entry,
       amount: readAmount(entry.amount),
       // A gateway of release 0.2.0 has no checked token.

@@ -110,7 +110,8 @@ async fn time_proofs(fixture: &Fixture) -> anyhow::Result<()> {
 async fn time_listings(fixture: &Fixture) -> anyhow::Result<()> {
     let (client, page) = (&fixture.client, &PageRequest::default());
     let count_history = async |wallet, order| {
-        let query = HistoryQuery { chain: SOURCE, wallet, kinds: Vec::new(), order };
+        let query =
+            HistoryQuery { chain: SOURCE, wallet, kinds: Vec::new(), order, reference: None };
         client.list_history(&query, page).await.map(|page| page.items.len())
     };
     time_call(fixture, "list a sender's history", async |_, exit| {

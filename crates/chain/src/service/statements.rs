@@ -304,7 +304,13 @@ impl Call<'_> {
             Some(wallet) => {
                 let search = move |state: &ChainSnapshot, range, max_count| {
                     let index = &state.wallet_index;
-                    index.search_entries(&state.view, wallet, &EntryKind::ALL, range, max_count)
+                    index.search_entries(
+                        &state.view,
+                        (wallet, None),
+                        &EntryKind::ALL,
+                        range,
+                        max_count,
+                    )
                 };
                 let range = (0..end.0 + 1, Direction::Ascending);
                 let matches = self.search_index(range, Some(after.0), max_count, search).await?;

@@ -62,7 +62,7 @@ fn list_unclaimed(
 
 impl Call<'_> {
     pub(super) async fn list_history(&self, request: ListHistory) -> Result<HistoryPage, ApiError> {
-        let ListHistory { wallet, kinds, order, after, max_count } = request;
+        let ListHistory { wallet, kinds, order, after, max_count, reference } = request;
         check_length("entries", max_count as usize, MAX_PAGE_ITEMS)?;
         check_length("kinds", kinds.len(), EntryKind::ALL.len())?;
         self.confirm_recency().await?;
@@ -72,7 +72,13 @@ impl Call<'_> {
             Order::OldestFirst => Direction::Ascending,
         };
         let search = move |state: &ChainSnapshot, range, max_count| {
-            state.wallet_index.search_entries(&state.view, wallet, &kinds, range, max_count)
+            state.wallet_index.search_entries(
+                &state.view,
+                (wallet, reference),
+                &kinds,
+                range,
+                max_count,
+            )
         };
         let range = (0..EntryLocation::compute_id_bound(height), direction);
         let matches =
@@ -84,6 +90,7 @@ impl Call<'_> {
             entry.kind != EntryKind::Received && entry.sender == wallet
                 || entry.kind != EntryKind::Sent && entry.recipient == wallet
         });
+        items.retain(|entry| reference.is_none() || entry.reference == reference);
         let entries = CursorPage { items, next: matches.stopped_at.map(EntryId) };
         Ok(HistoryPage { entries, height })
     }

@@ -54,7 +54,7 @@ async fn read_history(network: &Network, query: HistoryQuery, size: u32) -> Vec<
 }
 
 fn build_query(chain: u32, wallet: Address, kinds: &[EntryKind], order: Order) -> HistoryQuery {
-    HistoryQuery { chain: ChainId(chain), wallet, kinds: kinds.to_vec(), order }
+    HistoryQuery { chain: ChainId(chain), wallet, kinds: kinds.to_vec(), order, reference: None }
 }
 
 async fn withdraw(network: &Network, source: u32, outputs: Vec<Output>) -> OperationReceipt {

@@ -60,8 +60,13 @@ fn get_counts(report: &Value) -> [u64; 3] {
 /// Returns Alice's transfers to herself, oldest first.
 pub async fn list_guards(network: &Network) -> Vec<HistoryEntry> {
     let (chain, wallet) = (ChainId(0), network.alice.get_address());
-    let query =
-        HistoryQuery { chain, wallet, kinds: vec![EntryKind::Local], order: Order::OldestFirst };
+    let query = HistoryQuery {
+        chain,
+        wallet,
+        kinds: vec![EntryKind::Local],
+        order: Order::OldestFirst,
+        reference: None,
+    };
     let page = PageRequest { size: Some(1_000), token: None };
     let mut guards = network.client.list_history(&query, &page).await.unwrap();
     guards.items.retain(|entry| entry.recipient == wallet);

@@ -112,6 +112,43 @@ async fn a_reference_stays_text_from_the_command_to_the_credit() {
     network.check_balances(1, 1).await;
 }
 
+#[tokio::test]
+async fn history_finds_only_the_entries_with_exactly_a_reference() {
+    let network = Network::start().await;
+    let (alice, bob) = (network.alice.get_address(), network.bob.get_address());
+    for (amount, options) in (1..).zip([
+        "--destination 1 --reference INV-1",
+        "--destination 1 --reference INV-10",
+        "--destination 1",
+        "--reference INV-1",
+        "--reference inv-1",
+    ]) {
+        let payment = format!("--to {bob} --token 0:0 --amount {amount}base {options}");
+        network.run(&format!("transfer --key alice.key --chain 0 {payment}")).expect_json();
+    }
+    for (chain, wallet, reference, expected_amounts) in [
+        (0, alice, "INV-1", &["1", "4"][..]),
+        (0, bob, "INV-1", &["4"]),
+        (1, bob, "INV-1", &["1"]),
+        (1, bob, "INV-10", &["2"]),
+        (1, bob, "INV", &[]),
+    ] {
+        let request = json!({
+            "chain": chain,
+            "wallet": wallet.to_string(),
+            "reference": reference,
+            "order": "ORDER_OLDEST_FIRST",
+        });
+        let response = call_api(&network, "ListHistory", &request);
+        let entries = response["entries"].as_array().into_iter().flatten();
+        let amounts = Vec::from_iter(entries.map(|entry| entry["amount"].as_str().unwrap()));
+        assert_eq!(amounts, expected_amounts, "{request}");
+        let command = format!("history --chain {chain} {wallet} --reference {reference}");
+        let report = network.run(&command).expect_json();
+        assert_eq!(report["entries"].as_array().unwrap().len(), expected_amounts.len());
+    }
+}
+
 fn sign_action(network: &Network, action: Action) -> SignedOperation {
     let (chain, transfer_id) = (ChainId(0), generate_transfer_id());
     let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, action, guard: None };

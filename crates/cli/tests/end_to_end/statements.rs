@@ -113,7 +113,7 @@ async fn a_payment_on_a_quiet_chain_is_booked_after_it_is_sent_and_before_its_cr
     let network = &Network::start().await;
     let read_booking_time = async |chain, wallet| {
         let (chain, kinds, order) = (ChainId(chain), Vec::new(), Order::NewestFirst);
-        let query = HistoryQuery { chain, wallet, kinds, order };
+        let query = HistoryQuery { chain, wallet, kinds, order, reference: None };
         let page = network.client.list_history(&query, &PageRequest::default()).await.unwrap();
         (page.items[0].booked_at_ms, page.items[0].timestamp_ms, page.items[0].transfer_id)
     };

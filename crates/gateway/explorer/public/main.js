@@ -71,7 +71,8 @@ function createPage(fragment, signal) {
     return createStatementPage(chain, parameters, signal);
   }
   if (kind === "wallet") {
-    return createWalletPage(identifier, parseChain(parameters.get("chain")), signal);
+    const reference = parameters.get("reference") ?? "";
+    return createWalletPage(identifier, parseChain(parameters.get("chain")), reference, signal);
   }
   if (kind === "transfer") {
     const [source, sender] = [parseChain(parameters.get("source")), parameters.get("sender")];

@@ -138,13 +138,14 @@ function isSelfTransfer({ selfTransfer = false }) {
 
 /**
  * @param {Account} account
+ * @param {string} reference Empty for every entry.
  * @param {AbortSignal} signal
  */
-function createHistoryView(account, signal) {
+function createHistoryView(account, reference, signal) {
   return createPagedView(signal, {
     pageSize: PAGE_SIZE,
     async fetchPage(pageToken) {
-      const request = { ...account, pageToken, pageSize: PAGE_SIZE };
+      const request = { ...account, reference, pageToken, pageSize: PAGE_SIZE };
       const page = await callApi("ListHistory", request, signal);
       const items = page.entries ?? [];
       await loadListings(items, signal);
@@ -176,15 +177,32 @@ function createHistoryView(account, signal) {
         ...(entries.some(isSelfTransfer) ? [createNote(SELF_TRANSFER_NOTE)] : []),
       ];
     },
-    emptyText: "No transfers.",
+    emptyText: reference === "" ? "No transfers." : "No transfer has exactly this reference.",
   });
 }
 
 /**
  * @param {Account} account
+ * @param {string} reference
+ */
+function createReferenceForm({ wallet, chain }, reference) {
+  const input = createElement("input", { type: "text", value: reference });
+  const field = createElement("label", {}, "Only with the reference ", input);
+  const form = createElement("form", { class: "row" }, field, createElement("button", {}, "Find"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const filter = input.value === "" ? {} : { reference: input.value };
+    location.hash = buildRoute(["wallet", wallet], { chain, ...filter });
+  });
+  return form;
+}
+
+/**
+ * @param {Account} account
+ * @param {string} reference
  * @param {AbortSignal} signal
  */
-function createAccountSections(account, signal) {
+function createAccountSections(account, reference, signal) {
   const onChain = `on chain ${account.chain}`;
   return [
     createProblemView(signal, (chain) => chain === account.chain),
@@ -195,7 +213,8 @@ function createAccountSections(account, signal) {
     createSection(
       `History ${onChain}`,
       createNote(HISTORY_NOTE),
-      createHistoryView(account, signal),
+      createReferenceForm(account, reference),
+      createHistoryView(account, reference, signal),
     ),
     createSection("Statement", createStatementForm(account)),
   ];
@@ -204,9 +223,10 @@ function createAccountSections(account, signal) {
 /**
  * @param {string} wallet
  * @param {number | undefined} requestedChain Default: the wallet's first chain.
+ * @param {string} reference
  * @param {AbortSignal} signal
  */
-function createWalletSections(wallet, requestedChain, signal) {
+function createWalletSections(wallet, requestedChain, reference, signal) {
   const details = createElement("div");
   let shownChain = requestedChain;
   /** @param {number} chain */
@@ -216,7 +236,7 @@ function createWalletSections(wallet, requestedChain, signal) {
     if (chain === undefined || details.hasChildNodes()) return;
     details.append(
       createValidatedView({ chain }, signal, () =>
-        createAccountSections({ wallet, chain }, signal),
+        createAccountSections({ wallet, chain }, reference, signal),
       ),
     );
   }
@@ -258,13 +278,14 @@ function createWalletSections(wallet, requestedChain, signal) {
 /**
  * @param {string} wallet
  * @param {number | undefined} requestedChain
+ * @param {string} reference Filters the history, unless it is empty.
  * @param {AbortSignal} signal
  */
-export function createWalletPage(wallet, requestedChain, signal) {
+export function createWalletPage(wallet, requestedChain, reference, signal) {
   return [
     createElement("h1", {}, "Wallet ", createElement("code", {}, wallet)),
     createValidatedView({ address: wallet }, signal, () =>
-      createWalletSections(wallet, requestedChain, signal),
+      createWalletSections(wallet, requestedChain, reference, signal),
     ),
   ];
 }

@@ -86,6 +86,21 @@ test("a transfer's stages and a wallet's statement show booking times", async (c
   }
 });
 
+test("a wallet's history is filtered by a reference, which stays text", async (context) => {
+  const [recipient, reference] = [await generateAddress(), "<b>INV 1&2</b>#é"];
+  for (const text of [reference, "INV 2"]) {
+    const payment = { recipient, token: "0:0", amount: 1n, reference: text };
+    await submitAction(0, { kind: "transfer", ...payment });
+  }
+  const page = await openPage(context, `#/wallet/${recipient}?chain=0`);
+  const history = findSection(page, "History on chain 0");
+  await history.getByText("INV 2").waitFor();
+  await page.getByLabel("Only with the reference").fill(reference);
+  await history.getByRole("button", { name: "Find" }).click();
+  await history.getByText("INV 2").waitFor({ state: "detached" });
+  assert.deepEqual(await readColumn(history, 7), [reference]);
+});
+
 test("amounts are exact", () => {
   assert.equal(formatAmount("0", 6), "0");
   assert.equal(formatAmount("1", 18), "0.000000000000000001");

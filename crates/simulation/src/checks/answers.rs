@@ -4,11 +4,12 @@ use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_messages::recovery::HISTORY_LEASE_DURATION;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, ChainId, CheckpointCache, Height, Registry, RegistryChange, SignedOperation,
-    TokenOperation,
+    Action, ChainId, CheckpointCache, Height, Registry, RegistryChange, RegistryVersion,
+    SignedOperation, TokenOperation,
 };
 
 use super::model::{get_operation_key, list_debits};
+use super::records::has_failed_precondition;
 use super::{Model, Verdict, check_calls, ensure};
 use crate::Call;
 
@@ -70,6 +71,17 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
         ErrorCode::UnknownToken => model
             .list_covering_signings(signed)
             .any(|(refused, height)| is_mint_of_unknown_token(model, refused, height)),
+        ErrorCode::PreconditionFailed => model
+            .list_covering_signings(signed)
+            .any(|(refused, height)| has_failed_precondition(model, refused, height)),
+        ErrorCode::UpgradeRequired => {
+            model.list_covering_signings(signed).any(|(refused, height)| {
+                let epoch = model.get_epoch(call.chain, height);
+                let version = epoch.map(|epoch| epoch.certificate.header.registry_version);
+                let version = version.unwrap_or(RegistryVersion(0));
+                model.registry.check_upgrades(&refused.operation, version).is_err()
+            })
+        }
         _ => false,
     }
 }

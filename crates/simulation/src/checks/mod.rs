@@ -4,6 +4,7 @@ mod answers;
 mod certificates;
 mod ledger;
 mod model;
+mod records;
 mod statements;
 mod statuses;
 mod time;
@@ -47,6 +48,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("final errors are justified", answers::check_errors),
     ("receipts and proofs verify", answers::check_proofs),
     ("balances match the model", ledger::check_balances),
+    ("records and guards match the model", records::check_records),
     ("a credit is never booked before its debit", statements::check_booking_times),
     ("statements match the model", statements::check_statements),
     ("supply is conserved", ledger::check_supply),

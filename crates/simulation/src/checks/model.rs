@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Action, Address, CertifiedEpoch, ChainId, Exit, Height, Position, Registry, SignedOperation,
-    TokenId, TransferId,
+    Action, Address, CertifiedEpoch, ChainId, Exit, Height, Position, RecordKey, Registry,
+    SignedOperation, TokenId, TransferId, WalletRecord,
 };
 
 use crate::{Call, CallStart, Outcome};
 
 pub(super) type OperationKey = (ChainId, Address, TransferId);
+pub(super) type RecordId = (ChainId, Address, RecordKey);
 pub(super) type ExitKey = (ChainId, Position);
 
 pub(super) struct Model<'a> {
@@ -26,6 +27,8 @@ pub(super) struct Model<'a> {
     pub credits: BTreeMap<ExitKey, (Height, Exit)>,
     /// Each balance after every change, in order. Signed, so that an overdraft shows.
     pub balances: BTreeMap<(ChainId, Address, TokenId), Vec<(Height, i128)>>,
+    /// Each record after every change, in order.
+    pub records: BTreeMap<RecordId, Vec<(Height, &'a WalletRecord)>>,
     /// By chain id, then by a count of calls: the highest height that those calls saw certified.
     acknowledged_heights: Vec<Vec<Height>>,
 }
@@ -112,6 +115,7 @@ impl<'a> Model<'a> {
             submissions: BTreeMap::new(),
             credits: BTreeMap::new(),
             balances: BTreeMap::new(),
+            records: BTreeMap::new(),
             acknowledged_heights: vec![vec![Height(0)]; outcome.epochs.len()],
         };
         for genesis in &outcome.chain_geneses {
@@ -150,6 +154,10 @@ impl<'a> Model<'a> {
             self.operations.entry(get_operation_key(signed)).or_insert((height, signed));
             for (token, amount) in list_debits(signed) {
                 self.change_balance((chain, signed.compute_sender(), token), height, -amount);
+            }
+            for change in signed.operation.action.get_record_changes() {
+                let id = (chain, signed.compute_sender(), change.key);
+                self.records.entry(id).or_default().push((height, &change.record));
             }
             let (recipient, token, amount) = match signed.operation.action {
                 Action::Withdraw { .. } | Action::SetRecords { .. } => continue,

@@ -13,7 +13,7 @@ mod sick_leaders;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NodeId, SecretKey};
+use buttonwood_protocol::{GroupId, NodeId, ProtocolVersion, SecretKey};
 use buttonwood_runtime::simulation::{MachineId, SimulatedDisk};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
@@ -125,6 +125,9 @@ impl<'a> FaultInjector<'a> {
         let faults = Vec::from_iter(enabled.flat_map(|fault| std::iter::repeat_n(fault, fault.1)));
         let max_gap_ms = choose(&mut self.random, &[600, 1_500, 3_000]);
         let deadline = self.get_elapsed() + duration;
+        if self.cluster.network.configuration.protocol_version == ProtocolVersion::V1 {
+            self.schedule_upgrades(duration);
+        }
         loop {
             self.run_up_to(max_gap_ms);
             if self.get_elapsed() >= deadline + self.outage_duration {

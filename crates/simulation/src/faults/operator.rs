@@ -2,6 +2,7 @@
 //! calls and repeated later, and a host may be replaced in between.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{ChainId, CheckerId, KeyHolder, NodeId, Quota, SecretKey, TokenId};
@@ -85,6 +86,19 @@ impl FaultInjector<'_> {
         let commands = [build_command(false), OperatorCommand::CloseChain(chain)];
         self.operator.queue.push_back(choose(&mut self.random, &commands));
         self.schedule_undo(move |injector| injector.operator.queue.push_back(build_command(true)));
+    }
+
+    /// Upgrades each of about three quarters of the chains at a time within `duration`.
+    pub(super) fn schedule_upgrades(&mut self, duration: Duration) {
+        for chain in self.cluster.network.list_chains() {
+            if self.random.random_ratio(3, 4) {
+                let delay_ms = self.random.random_range(0..=duration.as_millis() as u64);
+                self.schedule_after(delay_ms, move |injector| {
+                    injector.record_fault("chain upgrade");
+                    injector.operator.queue.push_back(OperatorCommand::UpgradeChain(chain));
+                });
+            }
+        }
     }
 
     pub(super) fn change_quota(&mut self) {

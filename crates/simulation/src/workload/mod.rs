@@ -2,6 +2,7 @@
 //! the final state which answers were right.
 
 mod reads;
+mod records;
 mod refusals;
 mod writes;
 

@@ -102,6 +102,7 @@ impl Generator {
                     order,
                     after: None,
                     max_count: 4,
+                    reference: super::writes::derive_reference(self.draw_amount()),
                 };
                 (self.draw_chain(), call.into())
             }

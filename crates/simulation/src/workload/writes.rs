@@ -4,7 +4,7 @@ use buttonwood_messages::chain::{GetClaimProof, SubmitClaim, SubmitOperations};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output,
-    SignedOperation, TokenOperation,
+    ProtocolVersion, Reference, SignedOperation, TokenOperation,
 };
 use futures::future::join_all;
 
@@ -21,6 +21,12 @@ const MAX_EXPIRY_AGE_MS: u64 = 60_000;
 pub(super) const VALIDITY_MS: u64 = 600_000;
 pub(super) const MAX_REPEAT_DELAY_MS: u64 = 4_000;
 
+/// Gives a sixth of the amounts a reference, of 4 to 64 bytes.
+pub(super) fn derive_reference(Amount(amount): Amount) -> Option<Reference> {
+    let text = "é".repeat(if amount % 6 == 0 { amount as usize / 3 } else { 0 });
+    Reference::parse_optional(&text).expect("the amount is at most MAX_PAYMENT_AMOUNT")
+}
+
 impl Generator {
     pub(super) async fn run_write(self) {
         let chain = self.draw_chain();
@@ -32,6 +38,9 @@ impl Generator {
         }
         if self.draw_one_in(12) {
             return self.resend_after_funding(chain).await;
+        }
+        if self.draw_one_in(10) {
+            return self.pay_under_guard(chain).await;
         }
         let count = if self.draw_one_in(5) { 3 } else { 1 };
         let mut operations = Vec::from_iter((0..count).map(|_| self.draw_operation(chain)));
@@ -50,9 +59,13 @@ impl Generator {
     }
 
     async fn send_burst(&self, chain: ChainId) {
+        let is_upgraded = self.client.network.configuration.protocol_version == ProtocolVersion::V2;
         let operations = (0..BURST_OPERATION_COUNT).map(|_| {
-            let draw_output =
-                |_| Output { claim_mode: ClaimMode::Automatic, ..self.draw_output(chain) };
+            let draw_output = |_| {
+                let output = self.draw_output(chain);
+                let reference = output.reference.filter(|_| is_upgraded);
+                Output { claim_mode: ClaimMode::Automatic, reference, ..output }
+            };
             let outputs = (0..MAX_WITHDRAWAL_OUTPUTS).map(draw_output).collect();
             self.client.sign_action(chain, 0, u64::MAX, Action::Withdraw { outputs })
         });
@@ -131,7 +144,10 @@ impl Generator {
         let (recipient, amount) = (self.draw_wallet(), self.draw_amount());
         let mut wallet_index = self.draw_index(WALLET_COUNT);
         let action = match self.client.draw_below(12) {
-            0 | 1 => Action::Transfer { recipient, token: get_token(self.draw_chain()), amount },
+            0 | 1 => {
+                let token = get_token(self.draw_chain());
+                Action::new_transfer(recipient, token, amount, derive_reference(amount))
+            }
             2 => {
                 wallet_index = 0;
                 Action::Issue { recipient, operation: TokenOperation::Mint { index: 0, amount } }
@@ -159,21 +175,22 @@ impl Generator {
     pub(super) fn draw_output(&self, source: ChainId) -> Output {
         let chain_count = self.client.network.chain_geneses.len();
         let offset = 1 + self.draw_index(chain_count - 1) as u32;
-        Output {
+        let output = Output {
             destination: ChainId((source.0 + offset) % chain_count as u32),
             recipient: self.draw_wallet(),
             token: get_token(self.draw_chain()),
             amount: self.draw_amount(),
             claim_mode: if self.draw_one_in(3) { ClaimMode::Manual } else { ClaimMode::Automatic },
             reference: None,
-        }
+        };
+        Output { reference: derive_reference(output.amount), ..output }
     }
 
     pub(super) fn draw_wallet(&self) -> Address {
         self.client.get_wallet(self.draw_index(WALLET_COUNT))
     }
 
-    fn draw_amount(&self) -> Amount {
+    pub(super) fn draw_amount(&self) -> Amount {
         Amount(1 + u128::from(self.client.draw_below(MAX_PAYMENT_AMOUNT)))
     }
 }

@@ -109,8 +109,14 @@ fn read_thief_wallet(cluster: &mut Cluster) -> (Amount, Vec<Amount>) {
         let (wallet, kinds) = (client.get_wallet(THIEF_INDEX), EntryKind::ALL.to_vec());
         let call = GetBalances { wallets: vec![wallet], token: Some(get_token(SOURCE)) };
         let balances = client.retry_call(DESTINATION, call).await.unwrap();
-        let call =
-            ListHistory { wallet, kinds, order: Order::OldestFirst, after: None, max_count: 10 };
+        let call = ListHistory {
+            wallet,
+            kinds,
+            order: Order::OldestFirst,
+            after: None,
+            max_count: 10,
+            reference: None,
+        };
         let entries = client.retry_call(DESTINATION, call).await.unwrap().entries.items;
         (balances.wallets[0][0].1, entries.iter().map(|entry| entry.amount).collect())
     })

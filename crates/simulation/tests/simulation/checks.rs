@@ -7,7 +7,9 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::statement::{GetStatement, StatementProgress};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{CertifiedEpoch, Height, NodeId, SignedOperation};
+use buttonwood_protocol::{
+    CertifiedEpoch, Height, NodeId, RecordGuard, RecordKey, RecordRunId, SignedOperation,
+};
 use buttonwood_simulation::checks::{list_invariants, list_violations};
 use buttonwood_simulation::{
     Call, CallStart, CheckpointRead, Cluster, Configuration, Outcome, Workload,
@@ -51,6 +53,11 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
     let resubmission =
         buttonwood_messages::chain::SubmitOperations { operations: vec![signed.clone()] };
     match invariant {
+        "records and guards match the model" => {
+            let epoch = find_epoch(outcome, |epoch| !epoch.record.operations.is_empty());
+            let guard = RecordGuard { key: RecordKey([9; 16]), run_id: RecordRunId([9; 16]) };
+            epoch.record.operations[0].operation.guard = Some(guard.into());
+        }
         "one leader a term" => {
             let (NodeId::Replica { group, index }, incarnation, term) = outcome.elections[0] else {
                 unreachable!("only replicas lead");

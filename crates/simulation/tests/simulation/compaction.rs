@@ -46,7 +46,7 @@ pub fn read_answers(
         add_answer!(DESTINATION, SubmitClaim { bundle: receipt.build_claim_bundle(0).unwrap() });
         for (chain, wallet) in [(SOURCE, sender), (DESTINATION, exit.payment.recipient)] {
             let kinds = EntryKind::ALL.to_vec();
-            add_answer!(chain, ListHistory { wallet, kinds, order, after: None, max_count: 4 }, .entries);
+            add_answer!(chain, ListHistory { wallet, kinds, order, after: None, max_count: 4, reference: None }, .entries);
             add_answer!(chain, ListCertificates { from_height: None, order, max_count: 3 });
             add_answer!(chain, ReadEpochs { from_height: Height(1), max_count: 4 });
         }

@@ -169,8 +169,14 @@ fn wallet_indexes_in_the_store_give_the_same_pages_and_tokens_or_an_error() {
             let (wallet, kinds) = (exits[0].payment.sender, vec![EntryKind::Sent]);
             let (mut after, order) = (None, Order::OldestFirst);
             for _ in 0..17 {
-                let request =
-                    ListHistory { wallet, kinds: kinds.clone(), order, after, max_count: 1_000 };
+                let request = ListHistory {
+                    wallet,
+                    kinds: kinds.clone(),
+                    order,
+                    after,
+                    max_count: 1_000,
+                    reference: None,
+                };
                 let page = client.call_chain(SOURCE, Target::Leader, request).await;
                 after = page.as_ref().ok().and_then(|page| page.entries.next);
                 pages.push(page.map(|page| {

@@ -47,7 +47,14 @@ fn read_certification(
         let view = buttonwood_messages::aggregator::GetChain { chain: SOURCE };
         let time_ms = client.call_aggregator(view).await.header.timestamp_ms;
         let (kinds, order) = (EntryKind::ALL.to_vec(), Order::NewestFirst);
-        let history = ListHistory { wallet: sender, kinds, order, after: None, max_count: 1 };
+        let history = ListHistory {
+            wallet: sender,
+            kinds,
+            order,
+            after: None,
+            max_count: 1,
+            reference: None,
+        };
         let certificates = ListCertificates { from_height: None, order, max_count: 1 };
         let recipient = client.get_wallet(1);
         let positions = ListExitPositions { destination: DESTINATION, recipient, after: None };

@@ -327,9 +327,9 @@ impl<'a> Caller<'a> {
         let HistoryEntry { source, destination, sender, recipient, token, amount, .. } = entry;
         let (position, claim_mode) = require_field("position", entry.exit)?;
         check_match(matches!(entry.kind, EntryKind::Sent | EntryKind::Received))?;
-        let transfer_id = entry.transfer_id;
+        let HistoryEntry { transfer_id, reference, .. } = entry;
         let payment =
-            Payment { sender, recipient, token, amount, transfer_id, claim_mode, reference: None };
+            Payment { sender, recipient, token, amount, transfer_id, claim_mode, reference };
         let exit = Exit { source, position, range_start: Position(0), destination, payment };
         let transfer = match self.recording.get_table().match_exit(&exit) {
             ObservedExit::Matched { transfer, .. } => Some(transfer),
