@@ -31,11 +31,20 @@ pub(crate) fn allow_blocking<T>(work: impl FnOnce() -> T) -> T {
 /// A value whose destructor frees many allocations or deletes files. If an async task drops it, the
 /// destructor runs later on a blocking thread. It belongs inside an `Arc` whose last owner is unknown.
 #[derive(Clone)]
-pub struct BlockingDrop<T: Send + 'static>(Option<T>);
+pub struct BlockingDrop<T: Send + 'static> {
+    value: Option<T>,
+    is_cheap: fn(&T) -> bool,
+}
 
 impl<T: Send> BlockingDrop<T> {
     pub fn new(value: T) -> Self {
-        Self(Some(value))
+        Self::unless_cheap(value, |_| false)
+    }
+
+    /// Drops the value inline if `is_cheap` holds for it by then. The hand-off costs a task and two
+    /// wake-ups, and often the start of a thread.
+    pub fn unless_cheap(value: T, is_cheap: fn(&T) -> bool) -> Self {
+        Self { value: Some(value), is_cheap }
     }
 }
 
@@ -49,22 +58,23 @@ impl<T: Send> Deref for BlockingDrop<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        self.0.as_ref().expect("only the destructor takes the value")
+        self.value.as_ref().expect("only the destructor takes the value")
     }
 }
 
 impl<T: Send> DerefMut for BlockingDrop<T> {
     fn deref_mut(&mut self) -> &mut T {
-        self.0.as_mut().expect("only the destructor takes the value")
+        self.value.as_mut().expect("only the destructor takes the value")
     }
 }
 
 impl<T: Send> Drop for BlockingDrop<T> {
     fn drop(&mut self) {
         if !IS_BLOCKING_ALLOWED.get()
+            && !(self.is_cheap)(self)
             && let Ok(runtime) = Handle::try_current()
         {
-            let value = self.0.take();
+            let value = self.value.take();
             runtime.spawn(async move { Host::real().run_blocking(move || drop(value)).await });
         }
     }
@@ -100,5 +110,14 @@ mod tests {
             let drop_inline = || drop_value().try_recv() == Ok(thread::current().id());
             assert!(Host::real().run_blocking(drop_inline).await);
         });
+    }
+
+    #[tokio::test]
+    async fn a_task_drops_a_cheap_value_inline() {
+        for is_cheap in [true, false] {
+            let token = std::sync::Arc::new(());
+            drop(BlockingDrop::unless_cheap((is_cheap, token.clone()), |value| value.0));
+            assert_eq!(std::sync::Arc::strong_count(&token) == 1, is_cheap);
+        }
     }
 }
