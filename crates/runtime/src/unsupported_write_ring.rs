@@ -14,7 +14,7 @@ impl WriteRing {
         match *self {}
     }
 
-    pub async fn write_durably(self, _: u64, _: &[u8]) -> io::Result<Self> {
+    pub async fn write_durably(self, _: u64, _: &[u8]) -> io::Result<Option<Self>> {
         match self {}
     }
 }

@@ -19,6 +19,10 @@ pub struct WriteRing {
     buffer: Vec<u8>,
 }
 
+fn is_worker_missing(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ECANCELED | libc::EAGAIN))
+}
+
 impl WriteRing {
     /// Fails where the kernel refuses io_uring. It needs a runtime with an IO driver.
     pub fn create() -> io::Result<Self> {
@@ -47,7 +51,9 @@ impl WriteRing {
 
     /// Writes `bytes` at `offset` of the selected file and makes them durable (`RWF_DSYNC`). The ring is
     /// returned only after a success, so that no write is in flight when the next one starts.
-    pub async fn write_durably(mut self, offset: u64, bytes: &[u8]) -> io::Result<Self> {
+    ///
+    /// Returns `None` if the kernel could not start a worker, as at a limit on tasks. Nothing is then written.
+    pub async fn write_durably(mut self, offset: u64, bytes: &[u8]) -> io::Result<Option<Self>> {
         let mut buffer = ManuallyDrop::new(std::mem::take(&mut self.buffer));
         if buffer.len() < bytes.len() + DIRECT_IO_ALIGNMENT_BYTES {
             *buffer = vec![0; bytes.len() + DIRECT_IO_ALIGNMENT_BYTES];
@@ -70,13 +76,16 @@ impl WriteRing {
             #[allow(unsafe_code)]
             unsafe { self.ring.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
             self.ring.get_mut().submit()?;
-            written_bytes += self.wait_for_completion().await?;
+            written_bytes += match self.wait_for_completion().await {
+                Err(error) if written_bytes == 0 && is_worker_missing(&error) => return Ok(None),
+                result => result?,
+            };
         }
         let buffer = ManuallyDrop::into_inner(buffer);
         if buffer.len() <= MAX_REUSED_BUFFER_BYTES {
             self.buffer = buffer;
         }
-        Ok(self)
+        Ok(Some(self))
     }
 
     /// Returns the number of bytes written.

@@ -5,12 +5,15 @@
 //! a [`Record::Padding`], so that it shares no block with a synced record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::measure_encoding;
 use buttonwood_runtime::DIRECT_IO_ALIGNMENT_BYTES;
 
 use crate::history::StoredHistory;
 use crate::types::{Entry, HardState, LogId};
 
 const HEADER_BYTES: usize = 8;
+/// More than a header, two log ids, and the start and end of a padding.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
 const CHECKSUM_OFFSET: usize = 4;
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +37,14 @@ pub(super) struct BatchTrailer {
 }
 
 impl Record {
+    /// Returns at least the encoded size of an entry's record.
+    pub fn estimate_size_bytes(&self) -> usize {
+        match self {
+            Self::Entry { entry, .. } => entry.get_size_bytes() + ENTRY_OVERHEAD_BYTES,
+            _ => ENTRY_OVERHEAD_BYTES,
+        }
+    }
+
     /// Returns whether an entry's index follows `previous_id` and has a successor. A 32-bit checksum
     /// alone lets one corrupt record in 2^32 through.
     fn is_well_formed(&self) -> bool {
@@ -61,12 +72,16 @@ pub(super) fn encode_record(sequence: u64, record: &Record, buffer: &mut Vec<u8>
     header[CHECKSUM_OFFSET..].copy_from_slice(&compute_checksum(sequence, payload).to_le_bytes());
 }
 
-/// Appends the record that ends the batch in `buffer` at a block boundary.
-pub(super) fn encode_padding(sequence: u64, trailer: BatchTrailer, buffer: &mut Vec<u8>) {
-    let start = buffer.len();
-    encode_record(sequence, &Record::Padding { zeros: Vec::new(), trailer }, buffer);
-    let zeros = vec![0; buffer.len().next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) - buffer.len()];
-    buffer.truncate(start);
+/// Appends the record that ends a batch at a block boundary. The batch starts at `batch_start` in `buffer`.
+pub(super) fn encode_padding(
+    sequence: u64,
+    trailer: BatchTrailer,
+    batch_start: usize,
+    buffer: &mut Vec<u8>,
+) {
+    let empty_padding = Record::Padding { zeros: Vec::new(), trailer };
+    let batch_bytes = buffer.len() - batch_start + HEADER_BYTES + measure_encoding(&empty_padding);
+    let zeros = vec![0; batch_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) - batch_bytes];
     encode_record(sequence, &Record::Padding { zeros, trailer }, buffer);
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, File, FileStatus, FileSystem, WriteRing};
+use bytes::Bytes;
 
 use super::record::{BatchTrailer, Record, decode_record, encode_padding, encode_record};
 
@@ -197,7 +198,7 @@ impl Appender {
         let (mut contents, mut locations) = (Vec::new(), Vec::new());
         for record in records.chunks(1) {
             let (_, buffer, location) = self.encode_records(record);
-            contents.extend(buffer);
+            contents.extend_from_slice(&buffer);
             locations.extend(location);
         }
         let Segment { sequence, capacity_bytes, path, .. } = &*self.segment;
@@ -222,39 +223,48 @@ impl Appender {
 
     /// [`Self::append_records`] after [`Self::can_use_ring`], without a blocking thread. The open file keeps
     /// its path's entries in memory, so checking the path does not wait for the disk.
+    ///
+    /// Returns `None`, at the previous position, if the kernel could not start a worker for the write.
     pub async fn append_through_ring(
         &mut self,
         mut ring: WriteRing,
         file_system: &dyn FileSystem,
         records: &[Record],
-    ) -> io::Result<(WriteRing, Vec<Location>)> {
-        let (offset, buffer, locations) = self.encode_records(records);
+    ) -> io::Result<Option<(WriteRing, Vec<Location>)>> {
         if !self.is_selected_by_ring {
             ring.select_file(
                 self.segment.file.get_descriptor().ok_or(io::ErrorKind::Unsupported)?,
             )?;
             self.is_selected_by_ring = true;
         }
-        let ring = ring.write_durably(offset, &buffer).await?;
+        let previous_position = (self.last_record_offset, self.length);
+        let (offset, buffer, locations) = self.encode_records(records);
+        let Some(ring) = ring.write_durably(offset, &buffer).await? else {
+            (self.last_record_offset, self.length) = previous_position;
+            return Ok(None);
+        };
         self.status = self.segment.check_path(file_system)?;
-        Ok((ring, locations))
+        Ok(Some((ring, locations)))
     }
 
     /// Advances past `records`. Returns the offset and the whole blocks to write, and the locations.
-    fn encode_records(&mut self, records: &[Record]) -> (u64, Vec<u8>, Vec<Location>) {
-        let (mut buffer, start_offset) =
-            (Vec::with_capacity(DIRECT_IO_ALIGNMENT_BYTES), self.length);
-        let mut locations = Vec::with_capacity(records.len());
+    fn encode_records(&mut self, records: &[Record]) -> (u64, Bytes, Vec<Location>) {
+        // Unless the buffer has to grow, its blocks are aligned in memory, and a direct write needs no copy.
+        let estimated_bytes: usize = records.iter().map(Record::estimate_size_bytes).sum();
+        let mut buffer = Vec::<u8>::with_capacity(estimated_bytes + 2 * DIRECT_IO_ALIGNMENT_BYTES);
+        let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_IO_ALIGNMENT_BYTES;
+        buffer.resize(start, 0);
+        let (start_offset, mut locations) = (self.length, Vec::with_capacity(records.len()));
         for record in records {
             encode_record(self.segment.sequence, record, &mut buffer);
             if locations.len() + 1 == records.len() {
                 let trailer = BatchTrailer { start_offset, salt: self.salt };
-                encode_padding(self.segment.sequence, trailer, &mut buffer);
+                encode_padding(self.segment.sequence, trailer, start, &mut buffer);
             }
-            let end = start_offset + buffer.len() as u64;
+            let end = start_offset + (buffer.len() - start) as u64;
             locations.push(Location { segment: self.segment.clone(), range: self.length..end });
             (self.last_record_offset, self.length) = (self.length, end);
         }
-        (start_offset, buffer, locations)
+        (start_offset, Bytes::from(buffer).split_off(start), locations)
     }
 }

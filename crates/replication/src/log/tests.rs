@@ -290,7 +290,7 @@ async fn a_batch_without_the_logs_salt_is_ignored() {
     let entry =
         Record::Entry { previous_id: open.log.get_last_id(), entry: build_entry(1, 1, 300) };
     record::encode_record(0, &entry, &mut forged);
-    record::encode_padding(0, record::BatchTrailer { start_offset, salt: 0 }, &mut forged);
+    record::encode_padding(0, record::BatchTrailer { start_offset, salt: 0 }, 0, &mut forged);
     let disk = open.disk.copy();
     disk.open(&get_first_segment_path()).unwrap().write_at(start_offset, &forged).unwrap();
     assert!(OpenLog::open(disk, None).await.read_all().await == open.read_all().await);
