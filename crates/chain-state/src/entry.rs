@@ -12,7 +12,7 @@ use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 use super::command_part::CommandPart;
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
-use super::{Abandonment, MigrationStep, Recall, RefusalChanges, Replay, Rewind};
+use super::{Abandonment, Compaction, MigrationStep, Recall, RefusalChanges, Replay, Rewind};
 
 /// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
 pub const MIN_EPOCH_BYTES: usize = 1 << 20;
@@ -44,6 +44,7 @@ pub enum Command {
     /// An epoch as a [`super::RowEntry`].
     Rows(Bytes),
     SetDeliveryProgress(DeliveryProgress),
+    Compact(Compaction),
 }
 
 impl Command {

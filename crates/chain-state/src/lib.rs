@@ -36,7 +36,7 @@ pub use epoch_reader::{
     EpochItems, EpochReader, ItemCounts, ItemReader, ProvenKind, report_read_failure,
 };
 pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
-pub use history::{MigrationStep, Recall};
+pub use history::{Compaction, Compactor, MigrationStep, Recall};
 pub use history_entries::EntryReader;
 pub use ledger::{DraftLedger, LedgerWrites};
 pub use machine::{Abandonment, ChainMachine, Replay, Rewind, check_backup_holds_header};

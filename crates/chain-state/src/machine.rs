@@ -148,6 +148,10 @@ impl ChainMachine {
         &self.unstored_epochs
     }
 
+    pub fn get_compactor(&self) -> &Compactor {
+        &self.compactor
+    }
+
     pub fn get_wallet_index(&self) -> &Arc<WalletIndex> {
         &self.wallet_index
     }
@@ -202,6 +206,7 @@ impl StateMachine for ChainMachine {
                 Command::decompress(command),
                 Command::SetPolicy(_)
                     | Command::Migrate(_)
+                    | Command::Compact(_)
                     | Command::RecordLoss(_)
                     | Command::SetDeliveryProgress(_)
             )
@@ -246,6 +251,10 @@ impl StateMachine for ChainMachine {
                 step.apply_to(store, &mut self.genesis_chunks);
                 None
             }
+            Command::Compact(compaction) => {
+                self.compactor.apply_compaction(store, &compaction);
+                None
+            }
             Command::Recall(recall) => {
                 recall.apply_to(store);
                 None
@@ -268,9 +277,7 @@ impl StateMachine for ChainMachine {
 
     /// A small epoch reads few rows, of which nearly all are recent. See `journal/replica-cost.md`.
     fn can_apply_inline(&self, command: &[u8]) -> bool {
-        !self.compactor.has_pending_block()
-            && command.len() <= MAX_SMALL_COMMAND_BYTES
-            && Command::borrow_rows(command).is_some()
+        command.len() <= MAX_SMALL_COMMAND_BYTES && Command::borrow_rows(command).is_some()
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {

@@ -18,7 +18,9 @@ use buttonwood_protocol::{
     RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Witness, assign_positions,
     encode, hash_checkpoint_leaf,
 };
+use buttonwood_storage::decode_value;
 
+use super::compaction::StagedEpoch;
 use crate::EpochItems;
 
 const IS_VERIFIED: &str = "a block is verified before it is stored";
@@ -119,19 +121,32 @@ impl CompactClaims {
 impl EpochBlock {
     /// Returns the bytes of the block of `epochs`, or `None` unless they regenerate every epoch byte for
     /// byte. `epochs` are consecutive, and there is at least one.
-    pub fn encode_verified(epochs: Vec<CertifiedEpoch>) -> Option<Vec<u8>> {
-        let header = &epochs[0].certificate.header;
+    pub(super) fn encode_verified(epochs: &[StagedEpoch]) -> Option<Vec<u8>> {
+        let header = &epochs[0].0.header;
         let (chain, first_height) = (header.chain, header.height);
-        let originals = Vec::from_iter(epochs.iter().map(|epoch| Some(encode(epoch))));
-        let bytes = Self::from_epochs(epochs).and_then(Self::into_bytes);
-        let verified = bytes.filter(|bytes| {
-            let epochs = Self::try_from_bytes(bytes).and_then(Self::try_regenerate_epochs);
-            epochs.is_some_and(|epochs| epochs.map(|epoch| Some(encode(&epoch?.0))).eq(originals))
+        let verified = Self::encode_unverified(epochs).filter(|bytes| {
+            let regenerated = Self::try_from_bytes(bytes).and_then(Self::try_regenerate_epochs);
+            regenerated.is_some_and(|mut regenerated| {
+                epochs.iter().all(|(certificate, record)| {
+                    regenerated.next().flatten().is_some_and(|(epoch, ..)| {
+                        epoch.certificate == *certificate && encode(&epoch.record) == *record
+                    })
+                }) && regenerated.next().is_none()
+            })
         });
         if verified.is_none() {
             tracing::warn!(%chain, %first_height, "a block does not regenerate its epochs; archiving them whole");
         }
         verified
+    }
+
+    /// The result may be stored only if [`Self::encode_verified`] has returned the same bytes for `epochs`.
+    pub(super) fn encode_unverified(epochs: &[StagedEpoch]) -> Option<Vec<u8>> {
+        let epochs = epochs.iter().map(|(certificate, record)| CertifiedEpoch {
+            certificate: certificate.clone(),
+            record: decode_value(record),
+        });
+        Self::from_epochs(epochs.collect())?.into_bytes()
     }
 
     fn from_epochs(epochs: Vec<CertifiedEpoch>) -> Option<Self> {

@@ -5,7 +5,7 @@
 //! replica reads no old record to apply it, and a flush makes a step durable whole or not at all.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{CertifiedEpoch, Height};
+use buttonwood_protocol::Height;
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, decode_value};
 
 use super::{BlockExtent, BlockLocation, EpochBlock, MAX_STAGED_RECORD_BYTES};
@@ -169,17 +169,14 @@ fn read_next_epochs(
         }
         let (record, certificate) =
             (archive.try_read_record(record)?, archive.try_read_record(certificate)?);
-        epochs.push(CertifiedEpoch {
-            certificate: decode_value(&certificate),
-            record: decode_value(&record),
-        });
         extent.last_height = height;
         extent.record_bytes += record.len() as u32;
+        epochs.push((decode_value(&certificate), record));
         if extent.is_full() {
             break;
         }
     }
-    match EpochBlock::encode_verified(epochs) {
+    match EpochBlock::encode_verified(&epochs) {
         Some(bytes) => Ok(MovedRecords::Block(extent, bytes)),
         None => read_whole_epoch(first_height),
     }

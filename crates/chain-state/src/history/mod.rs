@@ -16,7 +16,7 @@ use buttonwood_protocol::{Certificate, CertifiedEpoch, Height, SignedOperation, 
 use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, decode_value};
 
 pub use self::block::EpochBlock;
-pub use self::compaction::Compactor;
+pub use self::compaction::{Compaction, Compactor, compact_due_epochs};
 pub use self::migration::{MigrationProgress, MigrationStep};
 pub use self::recall::{Recall, RecallPlan, find_offload_limit};
 use super::Epoch;
@@ -46,7 +46,7 @@ pub enum HistoryForm {
 }
 
 /// The consecutive epochs that form a block, or are going to.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockExtent {
     pub first_height: Height,
     pub last_height: Height,
@@ -137,7 +137,7 @@ pub fn append_epoch(store: &mut Store, epoch: &Epoch, encoded: &EncodedEpoch, fo
 /// Stores the next certificate, which is that of `epoch`.
 pub fn append_certificate(
     store: &mut Store,
-    compactor: &mut Compactor,
+    compactor: &Compactor,
     epoch: &Epoch,
     certificate: Certificate,
 ) {
@@ -151,10 +151,9 @@ pub fn append_certificate(
         CERTIFICATES.put(store, &height, &location);
         open_extent
     };
-    if let Some(extent) = closed_extent {
-        compactor.start_block(store, extent);
+    if closed_extent.is_some() {
+        compactor.report_closed_extent();
     }
-    compactor.compact_due_epochs(store, height);
 }
 
 fn stage_certificate(

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use super::recall::RecordField;
 use super::*;
 use crate::tables::COMMAND_PARTS;
-use crate::testing::TestChain;
+use crate::testing::{TestChain, build_row_command};
 use crate::{ChainMachine, Command, EpochEntry, EpochReader, EpochSource, ItemReader, ProvenKind};
 
 const LARGE_HEIGHT: u64 = 150;
@@ -254,6 +254,108 @@ fn a_restart_before_a_block_is_stored_does_not_change_its_location() {
         (encode(&location), chain.store.get_archive().read_record(location.record))
     };
     assert!(list_blocks(true) == list_blocks(false));
+}
+
+/// Applies entries in rows, of which none compacts anything. `seed` determines their items.
+fn apply_row_epochs(chain: &mut TestChain, seed: u64, epoch_count: u64) {
+    for index in 0..epoch_count {
+        let sealed = chain.seal_random_epoch(seed + index, 2, false);
+        chain.machine.apply(&mut chain.store, &build_row_command(sealed, None)).unwrap();
+    }
+}
+
+fn is_staged(chain: &TestChain, height: u64) -> bool {
+    matches!(locate_epoch(chain, Height(height)), EpochSource::Staged { .. })
+}
+
+fn read_blocks(chain: &TestChain) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let locations = BLOCKS.list_after(&chain.store, None, usize::MAX).into_iter();
+    locations.map(|it| (encode(&it), chain.store.get_archive().read_record(it.record))).collect()
+}
+
+#[test]
+fn a_follower_stores_the_blocks_that_its_sequencer_has_verified() {
+    let (mut sequencer, mut follower) = (TestChain::new(), TestChain::new());
+    let last_height = 2 * MAX_BLOCK_EPOCHS + 10;
+    for chain in [&mut sequencer, &mut follower] {
+        apply_row_epochs(chain, 0, last_height);
+        assert!(is_staged(chain, 1));
+    }
+    let expected = export_history(&follower, last_height as usize - 2);
+    while let Some(command) = sequencer.prepare_compaction() {
+        follower.reload_from_snapshot();
+        // Two sequencers may each propose it.
+        for chain in [&mut sequencer, &mut follower] {
+            (0..2).for_each(|_| _ = chain.machine.apply(&mut chain.store, &command));
+        }
+    }
+    assert!(read_blocks(&follower).len() == 2 && read_blocks(&follower) == read_blocks(&sequencer));
+    assert!(!is_staged(&follower, 2 * MAX_BLOCK_EPOCHS) && is_staged(&follower, last_height - 9));
+    assert!(export_history(&follower, last_height as usize - 2) == expected);
+}
+
+#[test]
+fn a_follower_keeps_epochs_whole_if_its_sequencer_could_not_verify_their_block() {
+    let [sequencer, mut follower] = [(); 2].map(|()| {
+        let mut chain = TestChain::new();
+        chain.modify_inclusion = |height, inclusion| {
+            if height == Height(9) {
+                inclusion.checkpoint.checkpoint.headers_root = Default::default();
+            }
+        };
+        // Rows would be refused with that certificate. These entries stop before their block is due.
+        (0..MAX_BLOCK_EPOCHS + 2).for_each(|_| _ = chain.apply_epoch(0));
+        assert!(is_staged(&chain, 9));
+        chain
+    });
+    let expected = export_history(&follower, MAX_BLOCK_EPOCHS as usize);
+    follower.machine.apply(&mut follower.store, &sequencer.prepare_compaction().unwrap());
+    assert!(matches!(locate_epoch(&follower, Height(9)), EpochSource::Archived(_)));
+    assert!(export_history(&follower, MAX_BLOCK_EPOCHS as usize) == expected);
+}
+
+#[test]
+fn a_compaction_of_other_epochs_at_the_same_heights_changes_nothing() {
+    let [mut first, mut second] = [(); 2].map(|()| TestChain::new());
+    // Empty epochs have equal sizes, so only the hash tells the two extents apart.
+    second.modify_inclusion = |_, inclusion| inclusion.checkpoint.checkpoint.time_ms += 1;
+    for chain in [&mut first, &mut second] {
+        for _ in 0..MAX_BLOCK_EPOCHS + 2 {
+            let sealed = chain.seal_epoch(Vec::new(), Vec::new(), false);
+            chain.machine.apply(&mut chain.store, &build_row_command(sealed, None)).unwrap();
+        }
+    }
+    let rows = second.list_rows();
+    second.machine.apply(&mut second.store, &first.prepare_compaction().unwrap());
+    assert!(second.list_rows() == rows);
+}
+
+#[test]
+fn a_compaction_changes_nothing_once_later_epochs_have_joined_its_extent() {
+    let [mut closed, mut open] = [(); 2].map(|()| TestChain::new());
+    for (chain, is_closed) in [(&mut closed, true), (&mut open, false)] {
+        for height in 1..=8 {
+            let sealed = chain.seal_epoch(Vec::new(), Vec::new(), is_closed && height == 4);
+            chain.machine.apply(&mut chain.store, &build_row_command(sealed, None)).unwrap();
+        }
+    }
+    assert!(open.prepare_compaction().is_none());
+    let (command, rows) = (closed.prepare_compaction().unwrap(), open.list_rows());
+    open.machine.apply(&mut open.store, &command);
+    assert!(open.list_rows() == rows);
+    closed.machine.apply(&mut closed.store, &command);
+    assert!(!is_staged(&closed, 3) && is_staged(&closed, 5));
+}
+
+#[test]
+#[should_panic(expected = "is not the verified one")]
+fn a_replica_that_builds_another_block_stops() {
+    let mut chain = TestChain::new();
+    apply_row_epochs(&mut chain, 0, MAX_BLOCK_EPOCHS + 2);
+    let mut bytes = encode(&Command::decompress(&chain.prepare_compaction().unwrap()));
+    // The block's hash is the last field.
+    *bytes.last_mut().unwrap() ^= 1;
+    chain.machine.apply(&mut chain.store, &decode_value::<Command>(&bytes).compress());
 }
 
 /// Moves as much as the machine allows to an object store that cannot be read.

@@ -143,7 +143,10 @@ impl ChainMachine {
         let NextEpoch { inclusions, ledger_changes, summary, content } = next;
         let stored_height = Height(self.get_header().stored_height.0 + inclusions.len() as u64);
         for inclusion in inclusions {
-            self.store_certificate(store, inclusion);
+            let height = self.store_certificate(store, inclusion);
+            if matches!(content.items, EntryItems::Operations(_)) {
+                history::compact_due_epochs(store, height);
+            }
         }
         for (key, record) in &summary.records {
             tables::RECORDS.put(store, key, record);
@@ -219,7 +222,8 @@ impl ChainMachine {
         }
     }
 
-    fn store_certificate(&mut self, store: &mut Store, inclusion: CheckpointInclusion) {
+    /// Returns the certificate's height.
+    fn store_certificate(&mut self, store: &mut Store, inclusion: CheckpointInclusion) -> Height {
         let epoch = self.unstored_epochs.pop_front().expect("only committed epochs are certified");
         let header = epoch.get_header().clone();
         let height = header.height;
@@ -229,7 +233,8 @@ impl ChainMachine {
             }
         }
         let certificate = Certificate { header, inclusion };
-        history::append_certificate(store, &mut self.compactor, &epoch, certificate);
+        history::append_certificate(store, &self.compactor, &epoch, certificate);
+        height
     }
 
     fn index_credits(&self, store: &mut Store, credits: &[Exit]) {

@@ -54,6 +54,8 @@ impl ChainPair {
         assert!(*actual.witness == *expected.witness, "seed {seed}");
         assert!(rows.machine.apply(&mut rows.store, &command).is_none(), "it applies only once");
         epochs.push(expected);
+        old.compact_history();
+        rows.compact_history();
     }
 
     /// Leaves out the rows that locate records, whose lengths differ.

@@ -13,11 +13,12 @@ use buttonwood_protocol::{
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
+use bytes::Bytes;
 
 pub use self::random_epochs::{FIRST_UPGRADED_SEED, build_row_command};
 use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
-use super::{ChainMachine, Epoch};
+use super::{ChainMachine, Command, Epoch};
 
 pub struct TestChain {
     pub machine: ChainMachine,
@@ -121,6 +122,21 @@ impl TestChain {
         let previous = PrunedState { header, frontier, balances, nullifiers, exit_cursors };
         let record = EpochRecord { witness: Witness::new(previous, input), operations };
         ReplayableEpoch { record, inclusions }
+    }
+
+    /// Returns the command that a sequencer with this state would propose to compact its history.
+    pub fn prepare_compaction(&self) -> Option<Bytes> {
+        let (view, stored_height) =
+            (self.store.get_view(), self.machine.get_header().stored_height);
+        let compaction =
+            self.machine.get_compactor().prepare_compaction(&view, Height(0), stored_height);
+        compaction.unwrap().map(|compaction| Command::Compact(compaction).compress())
+    }
+
+    pub fn compact_history(&mut self) {
+        while let Some(command) = self.prepare_compaction() {
+            self.machine.apply(&mut self.store, &command);
+        }
     }
 
     /// Replaces the store with an import of its flush, which lacks the discarded part of the archive.
