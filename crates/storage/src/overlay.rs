@@ -18,6 +18,9 @@ type SharedLayer = Arc<BlockingDrop<Layer>>;
 /// The memory of one entry apart from its value's bytes, in a B-tree that is 2/3 full.
 const ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
 
+/// Such a layer is freed in some microseconds. Every merge drops an empty one.
+const MAX_INLINE_DROP_ENTRIES: usize = 128;
+
 /// A clone copies no entry and never changes.
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
@@ -126,7 +129,8 @@ impl TableOverlay {
         if self.layers.last().is_none_or(|layer| Arc::strong_count(layer) > 1) {
             // Each shared layer is over twice the next, so there are few, and copies are amortized.
             self.merge_layers(|older, newer| older.len() <= 2 * newer.len());
-            self.layers.push(Arc::default());
+            let is_small = |layer: &Layer| layer.len() <= MAX_INLINE_DROP_ENTRIES;
+            self.layers.push(Arc::new(BlockingDrop::unless_cheap(Layer::new(), is_small)));
         }
         self.merge_layers(|older, _| Arc::strong_count(older) == 1);
         Arc::make_mut(self.layers.last_mut().expect("a layer was pushed")).insert(key, value)
