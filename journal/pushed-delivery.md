@@ -78,6 +78,8 @@ and an urgent notice merges consecutive suspect ranges if they do not fit. The r
 
 ## What stands in the way
 
+[Delivery at scale](delivery-at-scale.md) has since eased the second, third and fourth of these.
+
 - **Held exits never become free.** Such a pair sends a notice every 30 s until the filter changes, even after a manual claim. One range covers all of its held exits, so a change examines every gap between them.
 - **Notices follow gaps.** A source that alternates accepted and refused exits at over about 2,000 a second outruns the acknowledgements. Credits and repairs continue, but the stored progress falls behind, and a gateway has to examine every unacknowledged exit before it finds an undelivered one.
 - **A recovery, and the first start on older data, examine every gap of every pair that has traded.**

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use buttonwood_merkle::Hash;
 use buttonwood_merkle::log::{
-    Frontier, GroupedLog, MerkleLog, PartialLog, ProofBatch, ProofError, ProvenLog, compute_root,
+    Frontier, GroupedLog, MerkleLog, PartialLog, ProofError, ProvenLog, compute_root,
     compute_root_from_proof, compute_subtree_hash, hash_leaf, hash_node, list_proof_subtrees,
     merge_proofs,
 };
@@ -162,34 +162,5 @@ proptest! {
         }
         let kept = Vec::from_iter(indexes.iter().copied().step_by(2));
         prop_assert_eq!(narrowed.prove(&kept), log.prove(&kept));
-    }
-}
-
-#[test]
-fn batch_gives_the_root_or_error_of_each_proof_alone() {
-    let (mut batch, mut cases) = (ProofBatch::default(), Vec::new());
-    for size in 1..=9 {
-        let log = MerkleLog::new(build_leaves(size));
-        let leaves = build_leaves(size + 1);
-        for subset in 0..2u32 << size {
-            let indexes = Vec::from_iter((0..=size).filter(|index| subset >> index & 1 == 1));
-            let proof = log.prove(&indexes).unwrap_or_default();
-            let mut reversed = pair_with_leaves(&indexes, &leaves);
-            reversed.reverse();
-            for (leaves, proof) in [
-                (pair_with_leaves(&indexes, &leaves), proof.clone()),
-                (pair_with_leaves(&indexes, &leaves), proof.iter().rev().copied().collect()),
-                (pair_with_leaves(&indexes, &leaves), proof.iter().skip(1).copied().collect()),
-                (pair_with_leaves(&indexes, &leaves), [&proof[..], &leaves[..1]].concat()),
-                (reversed, proof.clone()),
-            ] {
-                let expected = compute_root_from_proof(size, &leaves, &proof);
-                cases.push((batch.add_proof(size, &leaves, &proof), expected));
-            }
-        }
-    }
-    let folded = batch.fold_proofs();
-    for (root, expected) in cases {
-        assert_eq!(root.map(|root| *folded.get_hash(root)), expected);
     }
 }

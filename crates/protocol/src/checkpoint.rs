@@ -4,11 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::compute_root_from_proof;
 
 use crate::checkpoint_cache::Entry;
-use crate::encoding::{Domain, hash_log_leaf, hash_log_leaves, hash_value, hash_values};
+use crate::encoding::{Domain, hash_log_leaf, hash_value};
 use crate::keys::Statement;
 use crate::{
-    CheckpointCache, EpochHeader, ExitSummary, Hash, NetworkId, Registry, RegistryVersion,
-    SecretKey, Signature, SignatureCheck,
+    CheckpointCache, EpochHeader, Hash, NetworkId, Registry, RegistryVersion, SecretKey, Signature,
+    SignatureCheck,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,15 +71,6 @@ pub fn hash_checkpoint_leaf(header_hash: &Hash, is_over_quota: bool) -> Hash {
     hash_log_leaf(Domain::CheckpointHeader, &(header_hash, is_over_quota))
 }
 
-/// [`hash_checkpoint_leaf`] for each header and its `is_over_quota`, in a batch.
-pub(crate) fn hash_source_leaves<'a>(
-    sources: impl Iterator<Item = (&'a ExitSummary, bool)> + Clone,
-) -> Vec<Hash> {
-    let header_hashes = hash_values(Domain::Header, sources.clone().map(|(source, _)| source));
-    let flags = sources.map(|(_, is_over_quota)| is_over_quota);
-    hash_log_leaves(Domain::CheckpointHeader, header_hashes.iter().zip(flags))
-}
-
 /// Returns a header's leaf hash under `network_root`.
 pub fn hash_network_leaf(header_hash: &Hash) -> Hash {
     hash_log_leaf(Domain::NetworkHeader, header_hash)
@@ -106,13 +97,10 @@ impl Checkpoint {
         leaves: &[(u64, Hash)],
         proof: &[Hash],
     ) -> Result<(), CertificateError> {
-        let root = compute_root_from_proof(self.header_count.into(), leaves, proof);
-        self.check_headers_root(root.ok().as_ref())
-    }
-
-    pub(crate) fn check_headers_root(&self, root: Option<&Hash>) -> Result<(), CertificateError> {
-        let error = CertificateError::HeaderNotIncluded { sequence: self.sequence };
-        (root == Some(&self.headers_root)).then_some(()).ok_or(error)
+        match compute_root_from_proof(self.header_count.into(), leaves, proof) {
+            Ok(root) if root == self.headers_root => Ok(()),
+            _ => Err(CertificateError::HeaderNotIncluded { sequence: self.sequence }),
+        }
     }
 }
 

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{PartialLog, merge_proofs};
 
-use crate::checkpoint::hash_source_leaves;
-use crate::claim::{list_exit_indexes, verify_exit_leaves_in_batch};
+use crate::claim::{list_exit_indexes, verify_exit_leaves};
 use crate::{
     ClaimBundle, ClaimError, ClaimedExit, ExitSummary, Hash, SignedCheckpoint, VerifiedClaims,
+    hash_checkpoint_leaf,
 };
 
 /// The claims against the source headers of one checkpoint.
@@ -36,12 +36,14 @@ impl CheckpointClaims {
         &self,
         leaves: &mut impl Iterator<Item = Hash>,
     ) -> Result<(), ClaimError> {
-        let claims = self.sources.iter().map(|it| (&it.source, &it.exits[..], &it.exit_proof[..]));
-        verify_exit_leaves_in_batch(claims, leaves).collect::<Result<(), _>>()?;
-        let hashes =
-            hash_source_leaves(self.sources.iter().map(|it| (&it.source, it.is_over_quota)));
-        let indexes = self.sources.iter().map(|claims| claims.leaf_index.into());
-        let header_leaves = Vec::from_iter(indexes.zip(hashes));
+        let mut header_leaves = Vec::with_capacity(self.sources.len());
+        for claims in &self.sources {
+            let positions = claims.exits.iter().map(|exit| exit.position);
+            verify_exit_leaves(&claims.source, positions, leaves.by_ref(), &claims.exit_proof)?;
+            let header_hash = claims.source.compute_header_hash();
+            let leaf = hash_checkpoint_leaf(&header_hash, claims.is_over_quota);
+            header_leaves.push((claims.leaf_index.into(), leaf));
+        }
         Ok(self.checkpoint.checkpoint.verify_headers(&header_leaves, &self.header_proof)?)
     }
 }

@@ -23,10 +23,7 @@ pub enum ProofError {
     UnusedHashes { count: usize },
 }
 
-pub(super) fn check_indexes(
-    size: u64,
-    indexes: impl Iterator<Item = u64>,
-) -> Result<(), ProofError> {
+fn check_indexes(size: u64, indexes: impl Iterator<Item = u64>) -> Result<(), ProofError> {
     let mut previous = None;
     for index in indexes {
         if previous.is_some_and(|previous| index <= previous) {

@@ -81,5 +81,5 @@ fn oldest_exits_keep_a_share_of_an_overloaded_pair() {
     let is_credited =
         |position: &u64| credits.contains_key(&(ChainId(SOURCE), Position(*position)));
     let credited_count = (0..).take_while(is_credited).count();
-    assert!(credited_count > 60_000, "credited_count={credited_count}");
+    assert!(credited_count > 90_000, "credited_count={credited_count}");
 }
