@@ -6,6 +6,7 @@
 
 mod backoff;
 mod blocking_drop;
+mod blocking_pool;
 mod call_gate;
 mod deferred_input;
 mod distance;
@@ -30,12 +31,14 @@ mod shared_fetch;
 pub mod simulation;
 mod stagger;
 mod supervisor_memory;
+mod task_limit;
 mod throttle;
 #[cfg_attr(not(target_os = "linux"), path = "unsupported_write_ring.rs")]
 mod write_ring;
 
 pub use backoff::{Backoff, add_jitter};
 pub use blocking_drop::BlockingDrop;
+pub use blocking_pool::BlockingPool;
 pub use call_gate::{CallClass, CallGate};
 pub use deferred_input::{defer_input, sleep_while_input_is_deferred};
 pub use fair_queue::{FairQueue, FairQueueLimits};
@@ -57,5 +60,6 @@ pub use retransmission::shorten_retransmission_timeout;
 pub use shared_fetch::SharedFetch;
 pub use stagger::race_staggered;
 pub use supervisor_memory::SupervisorMemory;
+pub use task_limit::{TASK_LIMITS, count_available_threads, spawn_optional_thread};
 pub use throttle::Throttle;
 pub use write_ring::WriteRing;

@@ -12,6 +12,7 @@ pub mod config;
 #[cfg(tokio_unstable)]
 mod elastic_workers;
 pub mod error;
+mod file_limit;
 pub mod files;
 mod genesis_file;
 pub mod layout;

@@ -46,8 +46,12 @@ impl Write for LogQueue {
             queue.dropped_line_count += 1;
         }
         if !queue.has_thread {
-            thread::Builder::new().name("log".to_owned()).spawn(write_queued_lines)?;
             queue.has_thread = true;
+            // At a limit on tasks, this line may be the one that names it.
+            if thread::Builder::new().name("log".to_owned()).spawn(write_queued_lines).is_err() {
+                drop(queue);
+                write_queued_lines();
+            }
         }
         Ok(line.len())
     }

@@ -2,10 +2,12 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::collections::HashMap;
+use std::fs::File;
 use std::{panic, process};
 
-use buttonwood_runtime::RateLimiter;
+use buttonwood_runtime::{RateLimiter, TASK_LIMITS, count_available_threads};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use serde_json::json;
 use tokio::time::Instant;
 use tracing::callsite::Identifier;
@@ -14,6 +16,7 @@ use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
+use crate::file_limit::FILE_LIMIT;
 use crate::{LogQueue, NodeConfig};
 
 const WARNINGS_PER_SECOND_PER_CALLSITE: u64 = 10;
@@ -53,6 +56,15 @@ pub(crate) fn start_logging(config: &NodeConfig) {
     tracing::subscriber::set_global_default(subscriber).ok();
 }
 
+/// A library's panic does not say which limit has refused it a thread or a file.
+fn find_reached_limit() -> Option<&'static str> {
+    if count_available_threads(1) == 0 {
+        return Some(TASK_LIMITS);
+    }
+    let error = File::open("/dev/null").err()?;
+    (Errno::from_io_error(&error) == Some(Errno::MFILE)).then_some(FILE_LIMIT)
+}
+
 /// Tokio would contain a task's panic, and leave the node running with a broken invariant.
 pub(crate) fn abort_on_panic() {
     panic::set_hook(Box::new(|panic| {
@@ -61,7 +73,11 @@ pub(crate) fn abort_on_panic() {
             LogQueue::push_line(&backtrace.to_string());
         }
         // Last, because a supervisor reports the last line.
-        let record = json!({ "level": "ERROR", "message": panic.to_string().replace('\n', " ") });
+        let mut message = panic.to_string().replace('\n', " ");
+        if let Some(limit) = find_reached_limit() {
+            message += &format!("; the process has reached {limit}");
+        }
+        let record = json!({ "level": "ERROR", "message": message });
         LogQueue::push_line(&record.to_string());
         LogQueue::wait_until_written();
         process::abort();

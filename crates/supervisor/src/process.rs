@@ -14,7 +14,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, SyncSender};
 
 use buttonwood_protocol::NodeId;
-use buttonwood_runtime::{HostMeter, SupervisorMemory};
+use buttonwood_runtime::{HostMeter, SupervisorMemory, TASK_LIMITS};
 use parking_lot::Mutex;
 
 pub(super) const LOG_TAIL_BYTES: u64 = 4096;
@@ -98,7 +98,12 @@ impl Spawner {
         }
         let (reply, receiver) = mpsc::sync_channel(1);
         self.requests.send((command, reply)).expect("the spawning thread is running");
-        receiver.recv().expect("the spawning thread replies")
+        receiver.recv().expect("the spawning thread replies").map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => {
+                io::Error::other(format!("{error}, because of {TASK_LIMITS}"))
+            }
+            _ => error,
+        })
     }
 }
 
