@@ -33,6 +33,8 @@ pub async fn recover_certification(
     }
     if certified_height < known_height {
         report_certificate(chain, stored_height).await;
+        // If that has halted the aggregator, its cause tells the operator what to do.
+        fetch_view(chain).await?;
         return Err(Interruption::Halted(format!(
             "the chain holds a certificate for height {known_height}, but the aggregator is at \
              height {certified_height}; it has lost data"

@@ -82,7 +82,7 @@ fn withdraw_with_slow_checkers(slow_count: usize, bytes_per_ms: u64) -> (u64, u6
 fn a_witness_in_transit_to_slow_checkers_is_duplicated_at_most_once() {
     let (_, witness_bytes) = withdraw_with_slow_checkers(5, 100_000);
     let (delay_ms, sent_bytes) = withdraw_with_slow_checkers(5, witness_bytes / 12_000);
-    println!("the witnesses have {witness_bytes} bytes");
+    println!("the witnesses have {witness_bytes} bytes, and {sent_bytes} were sent");
     assert!(
         delay_ms < 20_000 && sent_bytes < 3 * witness_bytes,
         "{delay_ms} ms, {sent_bytes} bytes"
