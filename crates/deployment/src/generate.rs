@@ -21,7 +21,7 @@ use crate::files::{
 use crate::init_marker::create_init_marker;
 use crate::layout::{self, get_chain_genesis_file, get_node_directory};
 use crate::prometheus_targets::encode_prometheus_targets;
-use crate::topology::get_preferred_leader;
+use crate::topology::{AllocationSpool, get_preferred_leader};
 use crate::{
     Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,
     create_key_file,
@@ -36,7 +36,7 @@ pub struct SigningKeys {
 }
 
 impl SigningKeys {
-    fn generate(spec: &NetworkSpec) -> Self {
+    pub(crate) fn generate(spec: &NetworkSpec) -> Self {
         Self {
             operator: generate_key(),
             aggregator: generate_key(),
@@ -85,7 +85,23 @@ pub fn generate_network(
 /// As [`generate_network`], with each node in the bundle that `locate_node` names.
 pub fn generate_files(
     root: &Path,
+    spec: NetworkSpec,
+    token_authority_key: Option<SecretKey>,
+    locate_node: impl FnMut(NodeId) -> Result<NodeLocation, DeploymentError>,
+) -> Result<Deployment, DeploymentError> {
+    generate_spooled_files(
+        root,
+        spec,
+        &AllocationSpool::default(),
+        token_authority_key,
+        locate_node,
+    )
+}
+
+pub(crate) fn generate_spooled_files(
+    root: &Path,
     mut spec: NetworkSpec,
+    spool: &AllocationSpool,
     token_authority_key: Option<SecretKey>,
     mut locate_node: impl FnMut(NodeId) -> Result<NodeLocation, DeploymentError>,
 ) -> Result<Deployment, DeploymentError> {
@@ -99,7 +115,7 @@ pub fn generate_files(
         return Err(refuse_spec("relayer_count and gateway_count must be at least 1"));
     }
     let keys = spec.signing_keys.take().unwrap_or_else(|| SigningKeys::generate(&spec));
-    let (genesis, chains) = build_genesis(&mut spec, &keys)?;
+    let (genesis, chains) = build_genesis(&mut spec, spool, &keys)?;
     let network = Registry::from_genesis(&genesis).map_err(refuse_spec)?.get_network();
 
     let sign_record = |node, address, public_address, credential: &SecretKey| {
@@ -140,7 +156,7 @@ pub fn generate_files(
     }
     chains.par_iter().try_for_each(|chain| {
         let path = root.join(get_chain_genesis_file(chain.chain));
-        create_file(&path, &CHAIN_GENESIS.encode(network, chain), PUBLIC_MODE)
+        create_file(&path, &CHAIN_GENESIS.encode(network, &load_chain(chain, spool)?), PUBLIC_MODE)
     })?;
     let targets = nodes.iter().map(|node| &node.config).zip(&records[1..]);
     let targets =
@@ -171,9 +187,22 @@ pub fn generate_files(
     Deployment::open(root)
 }
 
-/// Moves the allocations out of `spec`.
-fn build_genesis(
+/// Returns `chain` with its spooled allocations too.
+fn load_chain(
+    chain: &ChainGenesis,
+    spool: &AllocationSpool,
+) -> Result<ChainGenesis, DeploymentError> {
+    let mut whole = chain.clone();
+    let spooled =
+        spool.read_allocations(chain.chain).with_action("read the spooled allocations")?;
+    whole.allocations.splice(..0, spooled);
+    Ok(whole)
+}
+
+/// Moves the allocations out of `spec`. The returned chains lack those of `spool`.
+pub(crate) fn build_genesis(
     spec: &mut NetworkSpec,
+    spool: &AllocationSpool,
     keys: &SigningKeys,
 ) -> Result<(Genesis, Vec<ChainGenesis>), DeploymentError> {
     let mut chains =
@@ -184,11 +213,15 @@ fn build_genesis(
             tokens: Vec::new(),
             allocations: std::mem::take(&mut chain.allocations),
         }));
+    let own_count = chains[0].allocations.len();
+    chains[0].allocations.extend(spool.iterate_totals());
     assign_issued_amounts(&mut chains, &spec.supply_caps).map_err(refuse_spec)?;
+    chains[0].allocations.truncate(own_count);
     let genesis_chains = (&chains, &spec.chains, &keys.chains)
         .into_par_iter()
         .map(|(chain, chain_spec, key)| {
-            let first_header = chain.build_state().map_err(refuse_spec)?.get_header().clone();
+            let state = load_chain(chain, spool)?.build_state().map_err(refuse_spec)?;
+            let first_header = state.get_header().clone();
             Ok(GenesisChain { key: key.get_public_key(), quota: chain_spec.quota, first_header })
         })
         .collect::<Result<_, DeploymentError>>()?;

@@ -4,6 +4,7 @@
 //! is refused, with an error that names both.
 
 mod amount;
+mod chunks;
 mod entry;
 mod number;
 mod payer;
@@ -16,6 +17,7 @@ pub use amount::{
     BASE_UNIT_SUFFIX, format_amount, format_decimal, insert_decimal_point, parse_amount,
 };
 use buttonwood_messages::{ApiError, ErrorCode};
+pub use chunks::{Chunk, ChunkReader};
 pub use entry::{AmountUnit, Entry, EntryOptions, EntryParser};
 pub use number::DecimalSeparator;
 pub use payer::{

@@ -6,6 +6,8 @@ use std::sync::OnceLock;
 
 use csv::StringRecord;
 
+use crate::Chunk;
+
 const MAX_LINE_BYTES: usize = 64 << 10;
 /// The header is among this many nonblank rows.
 const MAX_TITLE_ROWS: usize = 20;
@@ -24,6 +26,7 @@ pub struct ColumnNames {
 }
 
 /// Indexes of cells.
+#[derive(Clone, Copy)]
 pub(crate) struct Columns {
     pub chain: Option<usize>,
     pub address: usize,
@@ -43,7 +46,7 @@ pub struct Row {
     pub number: usize,
     pub cells: StringRecord,
     /// In the sheet's text.
-    byte_range: Range<usize>,
+    pub(crate) byte_range: Range<usize>,
 }
 
 pub struct Sheet<'a> {
@@ -53,8 +56,8 @@ pub struct Sheet<'a> {
     pub(crate) columns: Columns,
     /// Its lines end with LF.
     text: Cow<'a, str>,
-    /// Among the nonblank rows.
-    header_index: usize,
+    /// The nonblank rows up to the header.
+    pub(crate) leading_row_count: usize,
     has_short_rows: OnceLock<bool>,
 }
 
@@ -78,13 +81,8 @@ impl<'a> Sheet<'a> {
     pub fn parse(bytes: &'a [u8], names: ColumnNames) -> Result<Self, String> {
         // A byte order mark selects UTF-16. Invalid bytes are replaced, and then fail validation
         // in every column that an entry depends on.
-        let mut text = encoding_rs::UTF_8.decode(bytes).0;
-        if text.contains('\r') {
-            text = text.replace("\r\n", "\n").replace('\r', "\n").into();
-        }
-        if let Some(index) = text.lines().position(|line| line.len() > MAX_LINE_BYTES) {
-            return Err(format!("line {} has more than {MAX_LINE_BYTES} bytes", index + 1));
-        }
+        let text = normalize_line_ends(encoding_rs::UTF_8.decode(bytes).0);
+        check_line_lengths(&text, 0)?;
         let (delimiter, header_index, header) = find_header(&text, names)?;
         let mut leading_rows = iterate_rows(&text, delimiter).take(header_index + 1);
         if let Some(row) = leading_rows.find(|row| row.cells.iter().any(contains_address)) {
@@ -116,15 +114,36 @@ impl<'a> Sheet<'a> {
                 &header[index], names.chain[0]
             ));
         }
-        let has_short_rows = OnceLock::new();
-        let sheet = Self { delimiter, header, names, columns, text, header_index, has_short_rows };
+        let (leading_row_count, has_short_rows) = (header_index + 1, OnceLock::new());
+        let sheet =
+            Self { delimiter, header, names, columns, text, leading_row_count, has_short_rows };
         let has_rows = sheet.iterate_rows().next().is_some();
         has_rows.then_some(sheet).ok_or_else(|| "it has no rows below its header".to_owned())
     }
 
-    /// Yields the nonblank rows below the header, of which there is at least one.
+    /// Returns the rows of `chunk` under this header.
+    pub fn with_chunk<'b>(&self, chunk: &'b Chunk) -> Sheet<'b> {
+        self.with_text(chunk.text.as_str().into(), chunk.leading_row_count)
+    }
+
+    pub(crate) fn with_text<'b>(&self, text: Cow<'b, str>, leading_row_count: usize) -> Sheet<'b> {
+        let (header, has_short_rows) = (self.header.clone(), OnceLock::new());
+        let &Self { delimiter, names, columns, .. } = self;
+        Sheet { delimiter, header, names, columns, text, leading_row_count, has_short_rows }
+    }
+
+    /// Treats the rows as if another chunk had a short row. That only refuses more of them.
+    pub fn assume_short_rows(self) -> Self {
+        Self { has_short_rows: true.into(), ..self }
+    }
+
+    pub fn is_short_row(&self, row: &Row) -> bool {
+        row.cells.len() < self.count_named_columns()
+    }
+
+    /// Yields the nonblank rows below the header. A whole file has at least one.
     pub fn iterate_rows(&self) -> impl Iterator<Item = Row> {
-        iterate_rows(&self.text, self.delimiter).skip(self.header_index + 1)
+        iterate_rows(&self.text, self.delimiter).skip(self.leading_row_count)
     }
 
     /// Returns `row` as the file has it, with its quotes.
@@ -152,11 +171,23 @@ impl<'a> Sheet<'a> {
     /// Returns whether some row leaves out its last cells. A row's number of cells then does not
     /// show that it has no comma too many.
     pub(crate) fn has_short_rows(&self) -> bool {
-        *self.has_short_rows.get_or_init(|| {
-            let column_count = self.count_named_columns();
-            self.iterate_rows().any(|row| row.cells.len() < column_count)
-        })
+        *self.has_short_rows.get_or_init(|| self.iterate_rows().any(|row| self.is_short_row(&row)))
     }
+}
+
+pub(crate) fn normalize_line_ends(text: Cow<str>) -> Cow<str> {
+    match text.contains('\r') {
+        true => text.replace("\r\n", "\n").replace('\r', "\n").into(),
+        false => text,
+    }
+}
+
+/// `text` follows `line_offset` lines of its file.
+pub(crate) fn check_line_lengths(text: &str, line_offset: usize) -> Result<(), String> {
+    let index = text.lines().position(|line| line.len() > MAX_LINE_BYTES);
+    index.map_or(Ok(()), |index| {
+        Err(format!("line {} has more than {MAX_LINE_BYTES} bytes", line_offset + index + 1))
+    })
 }
 
 pub(crate) fn is_blank(cell: &str) -> bool {
@@ -198,15 +229,19 @@ fn find_header(text: &str, names: ColumnNames) -> Result<(u8, usize, StringRecor
 
 /// Yields the nonblank rows of `text`, whose lines end with LF.
 fn iterate_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    iterate_records(text, delimiter).filter(|row| !row.cells.iter().all(is_blank))
+}
+
+/// Also yields the rows whose cells are all blank.
+pub(crate) fn iterate_records(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = csv::ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true);
     let (mut records, mut number) = (builder.from_reader(text.as_bytes()).into_records(), 0);
-    let rows = std::iter::from_fn(move || {
+    std::iter::from_fn(move || {
         let start = records.reader().position().byte() as usize;
         let cells = records.next()?.expect("a flexible reader accepts all valid UTF-8");
         // The reader skips empty lines, and `start` lies before them.
         number += 1 + text.as_bytes()[start..].iter().take_while(|byte| **byte == b'\n').count();
         Some(Row { number, cells, byte_range: start..records.reader().position().byte() as usize })
-    });
-    rows.filter(|row| !row.cells.iter().all(is_blank))
+    })
 }

@@ -172,15 +172,18 @@ impl Topology {
             file.hosted_members.iter().map(|member| directory.join(member)).collect();
         topology.named_settings = read_named_settings(path, &topology.spec.settings)?;
         if let Some(allocations_file) = file.allocations_file.filter(|_| reads_allocations) {
-            read_allocations(
+            topology.allocation_spool = read_allocations(
                 &directory.join(allocations_file),
                 &tokens,
                 &mut topology.spec.chains,
             )?;
         }
         // A listing cannot be changed, so no token gets a default one.
-        let mut allocations = topology.spec.chains.iter().flat_map(|chain| &chain.allocations);
-        if let Some(allocation) = allocations.find(|entry| !file.tokens.contains_key(&entry.token))
+        let allocations = topology.spec.chains.iter().flat_map(|chain| &chain.allocations);
+        let all_allocations =
+            topology.allocation_spool.iterate_totals().chain(allocations.copied());
+        if let Some(allocation) =
+            all_allocations.into_iter().find(|entry| !file.tokens.contains_key(&entry.token))
         {
             let cause = "allocations_file has this token, so it needs a symbol and decimals";
             let error = ConfigError::new(ConfigErrorCode::MissingKey, path, cause);

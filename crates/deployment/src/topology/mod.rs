@@ -1,5 +1,6 @@
 //! [`Topology`]: a network and the hosts that run it.
 
+mod allocation_spool;
 mod allocations_file;
 mod file;
 mod host_spec;
@@ -10,13 +11,14 @@ use std::path::{Path, PathBuf};
 
 use buttonwood_protocol::{NodeId, ProtocolVersion, SecretKey};
 
+pub(crate) use self::allocation_spool::AllocationSpool;
 pub(crate) use self::host_spec::check_name;
 pub use self::host_spec::{HostAddresses, HostRole, HostSpec};
 use self::placement::place_nodes;
 pub(crate) use self::placement::{Replanner, get_preferred_leader};
 pub use self::placement::{ZoneLoss, ZoneModel};
 use crate::error::refuse_spec;
-use crate::generate::{NodeLocation, generate_files};
+use crate::generate::{NodeLocation, generate_spooled_files};
 use crate::placement::{Hosting, initialize_placement};
 use crate::{Deployment, DeploymentError, NetworkSpec, NodeAddresses};
 
@@ -32,6 +34,7 @@ const CORES_PER_RELAYER: usize = 32;
 pub struct Topology {
     pub hosts: Vec<HostSpec>,
     pub spec: NetworkSpec,
+    pub(crate) allocation_spool: AllocationSpool,
     /// Nodes that are in no host's bundle. Their directories are in `nodes/`, as in a local network.
     pub external_nodes: BTreeMap<NodeId, NodeAddresses>,
     /// A token authority that was generated for this network. It is saved with the operator's keys.
@@ -67,6 +70,7 @@ impl Topology {
         Self {
             hosts,
             spec,
+            allocation_spool: AllocationSpool::default(),
             external_nodes: BTreeMap::new(),
             token_authority_key: None,
             controller_address: None,
@@ -81,7 +85,8 @@ impl Topology {
     pub fn generate(self, root: &Path) -> Result<Deployment, DeploymentError> {
         let mut locations = self.locate_nodes().map_err(refuse_spec)?;
         let hosting = self.describe_hosting();
-        let deployment = generate_files(root, self.spec, self.token_authority_key, |node| {
+        let (spool, key) = (&self.allocation_spool, self.token_authority_key);
+        let deployment = generate_spooled_files(root, self.spec, spool, key, |node| {
             Ok(locations.remove(&node).expect("every node has a location"))
         })?;
         hosting.map_or(Ok(()), |hosting| initialize_placement(&deployment, hosting))?;
