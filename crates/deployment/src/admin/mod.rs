@@ -8,6 +8,7 @@ mod checkers;
 mod operator_key;
 mod pending_update;
 mod publication;
+mod push_connections;
 mod recovery;
 mod rotation;
 mod time;
@@ -27,6 +28,7 @@ use buttonwood_transport::Endpoint;
 use tokio::time::Instant;
 
 pub use self::publication::Publication;
+use self::push_connections::PushConnections;
 use crate::error::refuse_change;
 use crate::layout::REGISTRY_FILE;
 use crate::placement::Placement;
@@ -36,6 +38,8 @@ use crate::{Deployment, DeploymentError, Operator, raise_open_file_limit};
 pub struct RegistryAdmin {
     deployment: Deployment,
     endpoint: Endpoint,
+    /// Of `endpoint`.
+    push_connections: PushConnections,
     /// The latest version that the operator has seen.
     registry: Registry,
     /// The aggregator's version at the last fetch. It is lower only after a loss of data.
@@ -103,6 +107,7 @@ impl RegistryAdmin {
             withheld_replicas: Placement::read(&deployment)?.unwrap_or_default().withheld_replicas,
             deployment,
             endpoint,
+            push_connections: PushConnections::default(),
             aggregator_version: registry.get_version(),
             registry,
             timeout,

@@ -16,7 +16,7 @@ use buttonwood_transport::{Directory, Endpoint};
 use futures::{StreamExt, stream};
 use rayon::prelude::*;
 
-use super::RegistryAdmin;
+use super::{PushConnections, RegistryAdmin};
 use crate::error::{IoContext, refuse_change};
 use crate::files::{
     generate_key, is_file_present, read_or_create_key_file, replace_key_file, sync_parent_directory,
@@ -44,6 +44,8 @@ impl RegistryAdmin {
             return Ok(());
         }
         self.withheld_replicas.clear();
+        // It calls every node five times.
+        self.push_connections = PushConnections::keep_open();
         // Afterwards nodes accept a record of the old key only from an aggregator replica.
         self.publish().await;
         if !is_file_present(&self.get_path(NEXT_KEY_FILE))? {
@@ -171,6 +173,7 @@ impl RegistryAdmin {
         let records = self.deployment.list_records().into_iter().map(|signed| signed.record);
         self.deployment.insert_records(self.sign_records(records.collect(), &next.key))?;
         self.endpoint = self.create_next_endpoint()?.expect("the next identity was just read");
+        self.push_connections.close_all();
         self.publish().await;
         for path in [NEXT_KEY_FILE, NEXT_CREDENTIAL_FILE].map(|name| self.get_path(name)) {
             fs::remove_file(&path).with_path("remove", &path)?;

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_node::{
-    MembershipDigest, MembershipUpdate, NodeReport, PushClient, PushScope, pull_membership,
-};
+use buttonwood_node::{MembershipDigest, MembershipUpdate, NodeReport, PushScope, pull_membership};
 use buttonwood_protocol::{ChainId, NodeId, SignedNodeRecord};
 use buttonwood_transport::{Directory, RecordScope, TransportError};
 use futures::future::join_all;
@@ -33,18 +31,17 @@ pub struct Publication {
     pub unreached_nodes: BTreeMap<NodeId, String>,
 }
 
-/// Starts `call` for one of `nodes` after each `spacing`, or sooner so that all start within `max_spread`.
+/// Gives `call` a start time for each of `nodes`: one after each `spacing`, or sooner so that all are within
+/// `max_spread`. It waits until then before a handshake or a change.
 async fn call_nodes<F: Future>(
     nodes: Vec<NodeId>,
     (spacing, max_spread): (Duration, Duration),
-    call: impl Fn(NodeId) -> F,
+    call: impl Fn(NodeId, Instant) -> F,
 ) -> BTreeMap<NodeId, F::Output> {
     let spacing = spacing.min(max_spread / nodes.len().max(1) as u32);
     let (started_at, call) = (Instant::now(), &call);
-    let calls = stream::iter(nodes.into_iter().zip(0..)).map(|(node, index)| async move {
-        sleep_until(started_at + spacing * index).await;
-        (node, call(node).await)
-    });
+    let calls = stream::iter(nodes.into_iter().zip(0..))
+        .map(|(node, index)| async move { (node, call(node, started_at + spacing * index).await) });
     calls.buffer_unordered(MAX_CONCURRENT_PUSHES).collect().await
 }
 
@@ -75,7 +72,7 @@ impl RegistryAdmin {
     /// verification and the sync that hundreds of new records cost each node.
     pub(crate) async fn publish_gradually(&self) {
         let pacing = (GRADUAL_PUSH_SPACING, MAX_GRADUAL_PUSH_SPREAD);
-        call_nodes(self.list_all_nodes(), pacing, |node| self.update_node(node)).await;
+        call_nodes(self.list_all_nodes(), pacing, |node, time| self.update_node(node, time)).await;
     }
 
     /// As [`Self::publish`], without `excluded_nodes`, and also while the aggregator is down.
@@ -154,7 +151,10 @@ impl RegistryAdmin {
         &self,
         nodes: Vec<NodeId>,
     ) -> BTreeMap<NodeId, Result<NodeReport, String>> {
-        call_nodes(nodes, (PUSH_SPACING, MAX_PUSH_SPREAD), |node| self.update_node(node)).await
+        call_nodes(nodes, (PUSH_SPACING, MAX_PUSH_SPREAD), |node, time| {
+            self.update_node(node, time)
+        })
+        .await
     }
 
     /// Sends each of `nodes` its part of `records`.
@@ -164,15 +164,15 @@ impl RegistryAdmin {
         records: &Directory,
         scope: PushScope,
     ) -> BTreeMap<NodeId, Result<NodeReport, TransportError>> {
-        let push = |node| async move {
-            let client = PushClient::new(&self.endpoint, node);
+        let push = |node, start_time| async move {
+            let client = self.push_connections.get_client(&self.endpoint, node, start_time).await;
             client.push_update(select_records(records, node), scope, PUSH_TIMEOUT).await
         };
         call_nodes(nodes, (PUSH_SPACING, MAX_PUSH_SPREAD), push).await
     }
 
-    async fn update_node(&self, node: NodeId) -> Result<NodeReport, String> {
-        let client = &PushClient::new(&self.endpoint, node);
+    async fn update_node(&self, node: NodeId, start_time: Instant) -> Result<NodeReport, String> {
+        let client = &self.push_connections.get_client(&self.endpoint, node, start_time).await;
         let push = |update, scope| async move {
             client.push_update(update, scope, PUSH_TIMEOUT).await.map_err(|error| error.to_string())
         };
@@ -181,6 +181,7 @@ impl RegistryAdmin {
             report.digest.build_update(node, &self.registry, self.endpoint.get_directory());
         update.node_records = self.remove_withheld_records(update.node_records);
         if update != MembershipUpdate::default() {
+            sleep_until(start_time).await;
             report = push(update, PushScope::Changes).await?;
         }
         if self.registry.get_operator_key_index() > 0
