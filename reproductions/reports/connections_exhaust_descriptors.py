@@ -16,16 +16,10 @@ from typing import Any
 
 from checks import list_violations, summarize_violations
 from harness import IS_CONTROL, Cluster, Load, Node, log, poll_until, run_test, send_request, wait_until
+from scale_checks import list_node_failures
 
 DESCRIPTOR_LIMIT = 16_384 if IS_CONTROL else 1024
 SUBSCRIBER_COUNT = 1200
-
-
-def list_node_failures(cluster: Cluster) -> list[str]:
-    """Returns the supervisors' log lines about nodes that exited."""
-    paths = cluster.directory.glob("machines/*/supervisor.log")
-    lines = [line for path in paths for line in path.read_text().splitlines()]
-    return [line for line in lines if line.startswith(tuple(cluster.nodes)) and not line.endswith(" started")]
 
 
 def open_subscriptions(node: Node) -> list[socket.socket]:
