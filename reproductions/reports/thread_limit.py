@@ -10,7 +10,6 @@ import subprocess
 import time
 
 import psutil
-
 from checks import list_violations, summarize_violations
 from harness import BINARY, IS_CONTROL, Cluster, Load, run_test, wait_until
 from scale_checks import SettlementProbe, list_node_failures
