@@ -16,4 +16,7 @@ If the delayed update wins, the later command fails with `CHANGE_REFUSED`.
 
 **Not covered.** The two commands run in different copies of `deployment`, or the later one is a `deploy apply` that changes no checker.
 
+**A design for those, not built.** The aggregator's leader could hold what that file holds: a command announces its update's hash before it sends it, the leader accepts only an update that was announced in its term,
+and a command without a change asks whether one is announced. A halted aggregator takes updates by another path, so the file would have to stay beside it.
+
 **Test.** That script, in CI. It fails without the fix. With `--copy` it is the expected failure of the first case.

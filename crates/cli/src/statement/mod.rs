@@ -13,7 +13,8 @@ use buttonwood_client::statement::{
     Statement, StatementLine, StatementQuery, StatementReader, StatementScope,
 };
 use buttonwood_input::parse_token;
-use buttonwood_protocol::{Address, ChainId, Registry};
+use buttonwood_protocol::{Address, ChainId, Height, Registry};
+use buttonwood_runtime::Host;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 
@@ -122,8 +123,15 @@ pub async fn run_command(
     let registry = &client.get_registry();
     let token = token.map(|text| parse_token(&text, registry)).transpose()?;
     let scope = StatementScope { wallet: address, token };
-    let from_ms = from.unwrap_or(client.get_genesis().time_ms.min(to.unwrap_or(u64::MAX)));
-    let reader = client.get_statement(StatementQuery { chain, scope, from_ms, to_ms: to }).await?;
+    // The default names the genesis by its time, unless the clock that set that time was fast.
+    let genesis_ms = client.get_genesis().time_ms;
+    let is_past = genesis_ms <= to.unwrap_or(Host::real().get_unix_time_ms());
+    let from_ms = from.unwrap_or(if is_past { genesis_ms } else { 0 });
+    let query = StatementQuery { chain, scope, from_ms, to_ms: to };
+    let mut reader = client.get_statement(query).await?;
+    if from.is_none() && reader.get_statement().opening_height > Height(0) {
+        reader = client.get_statement(StatementQuery { from_ms: 0, ..query }).await?;
+    }
     let statement = &reader.get_statement().clone();
     let context = StatementContext { chain, scope, statement, registry };
 

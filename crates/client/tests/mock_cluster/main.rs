@@ -12,5 +12,6 @@ mod payouts;
 mod prefetching;
 mod record_payouts;
 mod settlement;
+mod statements;
 mod submitter;
 mod wire;

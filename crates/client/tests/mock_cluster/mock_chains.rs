@@ -313,6 +313,9 @@ impl MockChains {
                 let height = self.get_height(chain);
                 ChainReply::ListHistory(HistoryPage { entries: build_empty_page(), height })
             }
+            ChainRequest::GetStatement(_) | ChainRequest::ListStatementEntries(_) => {
+                return Err(refuse());
+            }
             request => panic!("the mock chain does not serve {request:?}"),
         })
     }

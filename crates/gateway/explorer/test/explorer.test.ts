@@ -101,6 +101,25 @@ test("a wallet's history is filtered by a reference, which stays text", async (c
   assert.deepEqual(await readColumn(history, 7), [reference]);
 });
 
+test("a reference stays text on every page", async (context) => {
+  const [recipient, reference] = [await generateAddress(), '<img src=x onerror="a">  &amp; \u202e'];
+  const output = { destination: 1, recipient, token: "0:0", amount: 1n, reference };
+  const action = { kind: "withdraw", outputs: [{ ...output, claimMode: "automatic" }] } as const;
+  const { receipt, transferId } = await submitAction(0, {
+    ...action,
+    outputs: [...action.outputs],
+  });
+  await client.waitForSettlement(receipt);
+  for (const [fragment, section, columnNumber] of [
+    [`#/transfer/${transferId}`, "Outputs", 5],
+    [`#/wallet/${recipient}?chain=1`, "History on", 7],
+    [`#/statement/1?wallet=${recipient}`, "Entries", 7],
+  ] as const) {
+    const page = await openPage(context, fragment);
+    assert.deepEqual(await readColumn(findSection(page, section), columnNumber), [reference]);
+  }
+});
+
 test("amounts are exact", () => {
   assert.equal(formatAmount("0", 6), "0");
   assert.equal(formatAmount("1", 18), "0.000000000000000001");
