@@ -16,11 +16,16 @@ pub struct EntryReader<'a> {
 }
 
 impl EntryReader<'_> {
-    /// `id` is that of an entry of this epoch.
-    pub fn read_entry(&self, id: EntryId) -> Result<HistoryEntry, ApiError> {
-        let EntryLocation { kind, index, .. } = EntryLocation::from_id(id);
-        let entry = self.read_section(kind, index..index + 1)?.pop();
-        Ok(entry.expect("only a local payment is indexed by its operation"))
+    /// Reads the entry `first_id` of this epoch, and the next `count - 1` items, which must be entries too.
+    pub fn read_run(&self, first_id: EntryId, count: u32) -> Result<Vec<HistoryEntry>, ApiError> {
+        let EntryLocation { kind, index, .. } = EntryLocation::from_id(first_id);
+        let entries = self.read_section(kind, index..index + count)?;
+        assert_eq!(
+            entries.len(),
+            count as usize,
+            "only a local payment is indexed by its operation"
+        );
+        Ok(entries)
     }
 
     /// Lists the entries above `after` among the next `max_item_count` items. The page has a cursor if

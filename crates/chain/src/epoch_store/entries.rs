@@ -18,6 +18,9 @@ use crate::state::{ChainSnapshot, EntryLocation, EntryReader, EpochSource, ItemR
 /// No item adds fewer bytes to its epoch's record.
 const MIN_ITEM_BYTES: usize = 80;
 
+/// Adjacent entries are read together. This many take about as long as a read is charged.
+const MAX_RUN_ENTRIES: usize = 32;
+
 /// Locates the sources from `height` to `last_height`, as long as they are likely to hold at most
 /// `max_item_count` items together. It returns at least one.
 fn locate_sources(
@@ -56,12 +59,18 @@ impl EpochStore {
         ids: &[EntryId],
         deadline: Option<Instant>,
     ) -> Result<Vec<HistoryEntry>, ApiError> {
-        let (chain, get_height) = (self.chain.id, |id| EntryLocation::from_id(id).height);
-        let items = Vec::from_iter(ids.iter().map(|id| (get_height(*id), *id)));
-        let read = move |epoch: &dyn ItemReader, id| {
-            EntryReader { epoch, chain, height: get_height(id) }.read_entry(id)
+        let (chain, locate) = (self.chain.id, |id: &EntryId| EntryLocation::from_id(*id));
+        let is_next = |left: &EntryId, right: &EntryId| {
+            let (left, right) = (locate(left), locate(right));
+            (left.height, left.kind, left.index + 1) == (right.height, right.kind, right.index)
         };
-        self.read_items_until(client, &items, deadline, read).await
+        let runs = ids.chunk_by(is_next).flat_map(|run| run.chunks(MAX_RUN_ENTRIES));
+        let items = Vec::from_iter(runs.map(|run| (locate(&run[0]).height, (run[0], run.len()))));
+        let read = move |epoch: &dyn ItemReader, (first_id, count): (EntryId, usize)| {
+            let height = EntryLocation::from_id(first_id).height;
+            EntryReader { epoch, chain, height }.read_run(first_id, count as u32)
+        };
+        Ok(self.read_items_until(client, &items, deadline, read).await?.concat())
     }
 
     /// Lists at most `max_count` of all wallets' entries that follow `after`. The next id is at a height
