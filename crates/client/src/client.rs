@@ -118,7 +118,7 @@ impl Client {
     /// checkpoints. It connects on first use.
     pub fn with_urls(&self, urls: &[impl AsRef<str>]) -> Result<Self, ApiError> {
         let mut client = self.clone();
-        client.caller.routes = Arc::new(Routes::new(urls, self.caller.routes.trust_roots.clone())?);
+        client.caller.routes = Arc::new(self.caller.routes.with_urls(urls)?);
         Ok(client)
     }
 

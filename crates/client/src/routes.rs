@@ -83,10 +83,22 @@ impl State {
 
 impl Routes {
     pub fn new(urls: &[impl AsRef<str>], trust_roots: TrustRoots) -> Result<Self, ApiError> {
+        Self::build(urls, trust_roots, ServerList::default())
+    }
+
+    /// The new routes have their own connections, and share the measured speeds of servers.
+    pub fn with_urls(&self, urls: &[impl AsRef<str>]) -> Result<Self, ApiError> {
+        Self::build(urls, self.trust_roots.clone(), self.known_servers.create_sibling())
+    }
+
+    fn build(
+        urls: &[impl AsRef<str>],
+        trust_roots: TrustRoots,
+        known_servers: ServerList,
+    ) -> Result<Self, ApiError> {
         if urls.is_empty() {
             return Err(refuse_field("urls", "at least one URL is required"));
         }
-        let known_servers = ServerList::default();
         let servers: Vec<_> = urls
             .iter()
             .map(|url| Server::new(url.as_ref(), &trust_roots, &known_servers))

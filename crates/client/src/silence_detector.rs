@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use self::slowness::{ComparisonSchedule, READS_PER_PROBE, SlownessDetector};
+use self::slowness::{ComparisonSchedule, Measurements, READS_PER_PROBE, SlownessDetector};
 use crate::TrustRoots;
 use crate::failure::Failure;
 use crate::self_signed::OperatorKeyPin;
@@ -46,12 +46,18 @@ pub(crate) type ServerList = Arc<KnownServers>;
 #[derive(Default)]
 pub(crate) struct KnownServers {
     servers: OnceLock<Vec<Weak<Server>>>,
+    measurements: Arc<Measurements>,
     pub schedule: Mutex<ComparisonSchedule>,
     /// The indexes of a slow server and of its replacement, until the routes have moved.
     pub replacement: Mutex<Option<(usize, usize)>>,
 }
 
 impl KnownServers {
+    /// Returns an empty list that shares the measurements.
+    pub fn create_sibling(&self) -> ServerList {
+        Arc::new(Self { measurements: self.measurements.clone(), ..Self::default() })
+    }
+
     pub fn set_servers(&self, servers: &[Arc<Server>]) {
         self.servers.get_or_init(|| servers.iter().map(Arc::downgrade).collect());
     }

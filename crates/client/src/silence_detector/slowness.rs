@@ -4,7 +4,7 @@
 //! A busy connection is probed now and then. If those probes are slow, the server and a few random others are
 //! compared on new connections, so that the client's own uploads, downloads and pauses delay all alike.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -31,38 +31,33 @@ const MAX_COMPARED_ALTERNATIVES: usize = 4;
 /// also this much longer than `MIN_SLOWDOWN` times the time of another.
 const MIN_DELAY: Duration = Duration::from_millis(15);
 const MIN_SLOWDOWN: u32 = 4;
-/// Between two comparisons of one client. Each move doubles it, because the client's own load may be the
-/// cause, until there has been no move for twice the maximum.
+/// Between two comparisons of one client. Each doubles it, because its handshakes burden servers that may all
+/// be overloaded, and the client's own load may be the cause. It is reset after twice the maximum without one.
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(300);
+const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(120);
+const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(1_500);
+
+/// By URL, a response time and its expiry, which is locked during a measurement.
+pub(crate) type Measurements =
+    Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Option<(Duration, Instant)>>>>>;
 
 /// Spaces the comparisons of one client's servers.
 #[derive(Default)]
 pub(crate) struct ComparisonSchedule {
-    next_time: Option<Instant>,
-    /// With the interval that it has set.
-    last_move: Option<(Instant, Duration)>,
+    /// With the interval that follows it.
+    last_comparison: Option<(Instant, Duration)>,
 }
 
 impl ComparisonSchedule {
-    fn get_interval(&self, now: Instant) -> Duration {
-        let last_move =
-            self.last_move.filter(|(time, _)| now < *time + 2 * MAX_COMPARISON_INTERVAL);
-        last_move.map_or(MIN_COMPARISON_INTERVAL, |(_, interval)| interval)
-    }
-
     fn try_begin(&mut self, now: Instant) -> bool {
-        let is_due = self.next_time <= Some(now);
-        if is_due {
-            self.next_time = Some(now + self.get_interval(now));
-        }
-        is_due
-    }
-
-    fn record_move(&mut self, now: Instant) {
-        let interval = self.get_interval(now);
-        self.next_time = Some(now + interval);
-        self.last_move = Some((now, MAX_COMPARISON_INTERVAL.min(2 * interval)));
+        self.last_comparison.take_if(|(time, _)| now >= *time + 2 * MAX_COMPARISON_INTERVAL);
+        let interval = match self.last_comparison {
+            Some((time, interval)) if now < time + interval => return false,
+            Some((_, interval)) => MAX_COMPARISON_INTERVAL.min(2 * interval),
+            None => MIN_COMPARISON_INTERVAL,
+        };
+        self.last_comparison = Some((now, interval));
+        true
     }
 }
 
@@ -126,7 +121,6 @@ impl SlownessDetector {
             && let Some(replacement) = Box::pin(self.compare_servers(&server, alternatives)).await
         {
             self.recent_times.lock().clear();
-            self.known_servers.schedule.lock().record_move(Instant::now());
             self.known_servers.store_replacement(&server, &replacement);
             return true;
         }
@@ -154,26 +148,33 @@ impl SlownessDetector {
         let host = Host::real();
         alternatives.sort_by_cached_key(|_| host.get_random_u64());
         alternatives.truncate(MAX_COMPARED_ALTERNATIVES);
-        let copies = [server]
-            .into_iter()
-            .chain(&alternatives)
-            .map(|server| Server::new(&server.url, &self.trust_roots, &ServerList::default()).ok());
-        let copies: Vec<_> = copies.collect::<Option<_>>()?;
-        // Each has its own rounds, so that a dead one does not space the others'. The first probe connects.
-        let times = join_all(copies.iter().map(|copy| async {
-            let mut times = Vec::new();
-            while times.len() <= SAMPLE_COUNT && !times.ends_with(&[PROBE_TIMEOUT; 2]) {
-                times.push(time_probe(copy.clone()).await);
-                sleep(COMPARISON_ROUND_INTERVAL).await;
-            }
-            match times.len() > SAMPLE_COUNT {
-                true => compute_typical_time(times.drain(1..)),
-                false => PROBE_TIMEOUT,
-            }
-        }));
-        let times = times.await;
+        let servers = [server].into_iter().chain(&alternatives);
+        let times = join_all(servers.map(|server| self.measure_server(&server.url))).await;
         let index = choose_alternative(times[0], *self.min_time.lock(), &times[1..])?;
         Some(alternatives.swap_remove(index))
+    }
+
+    /// Returns the response time on a new connection, or a recent measurement of it.
+    async fn measure_server(&self, url: &str) -> Duration {
+        let measurement =
+            self.known_servers.measurements.lock().entry(url.into()).or_default().clone();
+        let mut measurement = measurement.lock().await;
+        if let Some((time, _)) = measurement.filter(|(_, expiry)| Instant::now() < *expiry) {
+            return time;
+        }
+        let Ok(copy) = Server::new(url, &self.trust_roots, &ServerList::default()) else {
+            return PROBE_TIMEOUT;
+        };
+        let mut times = Vec::new();
+        while times.len() <= SAMPLE_COUNT && !times.ends_with(&[PROBE_TIMEOUT; 2]) {
+            times.push(time_probe(copy.clone()).await);
+            sleep(COMPARISON_ROUND_INTERVAL).await;
+        }
+        // The first probe has connected.
+        let is_complete = times.len() > SAMPLE_COUNT;
+        let time = if is_complete { compute_typical_time(times.drain(1..)) } else { PROBE_TIMEOUT };
+        *measurement = Some((time, Instant::now() + MEASUREMENT_LIFETIME));
+        time
     }
 }
 
@@ -197,13 +198,10 @@ mod tests {
     }
 
     #[test]
-    fn client_whose_own_load_slows_every_server_moves_ever_less_often() {
+    fn client_whose_servers_all_stay_slow_compares_them_ever_less_often() {
         let (start, mut schedule) = (Instant::now(), ComparisonSchedule::default());
-        let mut move_at = |second: &u64| {
-            let now = start + Duration::from_secs(*second);
-            schedule.try_begin(now).then(|| schedule.record_move(now)).is_some()
-        };
-        let seconds = Vec::from_iter((0..1_000).chain(2_000..2_003).filter(&mut move_at));
-        assert_eq!(seconds, [0, 2, 6, 14, 30, 62, 126, 254, 510, 810, 2_000, 2_002]);
+        let is_due = |second: &u64| schedule.try_begin(start + Duration::from_secs(*second));
+        let seconds = Vec::from_iter((0..400).chain(1_000..1_003).filter(is_due));
+        assert_eq!(seconds, [0, 2, 6, 14, 30, 62, 126, 246, 366, 1_000, 1_002]);
     }
 }
