@@ -19,7 +19,11 @@ const SUBMISSION_COUNT: usize = 30;
 const SUBMISSION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns a client that has calls to chain 0 in flight.
-async fn stall_calls(server: &MockServer, calls: &mut JoinSet<()>, output_count: usize) -> Client {
+pub async fn stall_calls(
+    server: &MockServer,
+    calls: &mut JoinSet<()>,
+    output_count: usize,
+) -> Client {
     let policy =
         RetryPolicy { attempt_timeout: Duration::from_secs(600), ..RetryPolicy::default() };
     let client = server.connect().await.with_retry_policy(policy);
@@ -55,7 +59,7 @@ async fn submit_at_intervals(
     (results, list_call_sizes(server))
 }
 
-fn list_call_sizes(server: &MockServer) -> Vec<usize> {
+pub fn list_call_sizes(server: &MockServer) -> Vec<usize> {
     let state = server.lock_state();
     let call_sizes = state.requests.iter().filter_map(|request| match request {
         ChainRequest::SubmitOperations(call) => Some(call.operations.len()),

@@ -8,6 +8,7 @@ mod lying_chains;
 mod mock_chains;
 mod mock_server;
 mod overload;
+mod packed_stream;
 mod payouts;
 mod prefetching;
 mod record_payouts;

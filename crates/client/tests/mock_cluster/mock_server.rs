@@ -21,12 +21,15 @@ use tokio::task::JoinHandle;
 use crate::mock_chains::MockChains;
 
 pub type Reply = Result<ChainReply, ApiError>;
+pub type PackedRewrite = fn(&mut Vec<PackedResults>);
 type Rewrite = Box<dyn FnMut(ChainId, Reply) -> Reply + Send>;
 
 #[derive(Default)]
 pub struct ServerState {
     /// Changes a reply after its call has taken effect.
     pub rewrite: Option<Rewrite>,
+    /// Changes the results of operations after `rewrite`, in the form in which a gateway gets them.
+    pub packed_rewrite: Option<PackedRewrite>,
     /// Answer the next waits for credits at once.
     pub wait_replies: VecDeque<Reply>,
     /// Calls to these chains never return.
@@ -66,12 +69,14 @@ impl Backend for MockBackend {
             return Box::pin(self.call_chain(chain, None, call).map_ok(move |reply| {
                 let ChainReply::SubmitOperations(results) = reply else { return reply };
                 let mut results = results.into_iter();
-                ChainReply::SubmitPacked(Vec::from_iter(parts.iter().map(|part| {
+                let mut parts = Vec::from_iter(parts.iter().map(|part| {
                     let get_result = |decoded: Result<_, _>| {
                         decoded.map_or_else(|error| Some(Err(error)), |_| results.next())
                     };
                     PackedResults::from_results(part.decode_operations().map_while(get_result))
-                })))
+                }));
+                self.state.lock().unwrap().packed_rewrite.inspect(|rewrite| rewrite(&mut parts));
+                ChainReply::SubmitPacked(parts)
             }));
         }
         if let ChainRequest::ContinueTransfers(poll) = call.request {
