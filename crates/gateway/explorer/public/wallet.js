@@ -191,8 +191,7 @@ function createReferenceForm({ wallet, chain }, reference) {
   const form = createElement("form", { class: "row" }, field, createElement("button", {}, "Find"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const filter = input.value === "" ? {} : { reference: input.value };
-    location.hash = buildRoute(["wallet", wallet], { chain, ...filter });
+    location.hash = buildRoute(["wallet", wallet], { chain, reference: input.value });
   });
   return form;
 }
