@@ -39,13 +39,22 @@ async function listChildProcesses(pid: number): Promise<number[]> {
 }
 
 /** Needs `cargo build`. The nodes end with their supervisor, which is a child of this process. */
-export async function startDevnet(chainCount: number): Promise<Devnet> {
+export async function startDevnet(chainCount: number, protocolVersion = 2): Promise<Devnet> {
   const temporaryDirectory = await mkdtemp(join(tmpdir(), "buttonwood-node-test-"));
   const directory = join(temporaryDirectory, "devnet");
   const globalArguments = ["--json", "--devnet", directory];
+  const version = ["--protocol-version", String(protocolVersion)];
   const supervisor = spawn(
     EXECUTABLE,
-    [...globalArguments, "devnet", "up", "--foreground", "--chains", String(chainCount)],
+    [
+      ...globalArguments,
+      "devnet",
+      "up",
+      "--foreground",
+      "--chains",
+      String(chainCount),
+      ...version,
+    ],
     { stdio: ["ignore", "pipe", "inherit"] },
   );
   await once(supervisor, "spawn");

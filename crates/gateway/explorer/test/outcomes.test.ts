@@ -12,7 +12,8 @@ import { waitUntil } from "@buttonwood/test-support/wait";
 import { createPageOpener, findSection, readColumn, submitSearch, waitForText } from "./pages.js";
 import { connectAlice, generateAddress } from "./traffic.js";
 
-const devnet = await startDevnet(6);
+// Only protocol version 1 has payouts on markers.
+const devnet = await startDevnet(6, 1);
 const browser = await launchBrowser();
 const openPage = createPageOpener(browser, devnet);
 const { client, alice } = await connectAlice(devnet);
