@@ -215,6 +215,32 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: a has found an object of its history missing or altered; its log names it. }
 
+  - name: an old cut, a missing chain and a failing expiry each alert
+    interval: 1m
+    input_series:
+      - { series: buttonwood_archiver_cut_age_seconds, values: 1 60 120 }
+      - { series: buttonwood_archiver_missing_chains, values: 2x6 }
+      - { series: buttonwood_archiver_is_expiry_failing, values: 1x31 }
+    alert_rule_test:
+      - { alertname: ArchiveCutOld, eval_time: 1m }
+      - { alertname: ArchiveMissesChains, eval_time: 4m }
+      - { alertname: ArchiveExpiryFailing, eval_time: 29m }
+      - alertname: ArchiveCutOld
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "The log archive's newest cut is 2m 0s old, so a lost site would lose that much." }
+      - alertname: ArchiveMissesChains
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: The log archive lacks the certified header of 2 chains; `status` names them. }
+      - alertname: ArchiveExpiryFailing
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The archiver cannot list or delete its objects, so the log archive grows." }
+
   - name: lasting damage and a repair during the start both alert
     interval: 1m
     input_series:

@@ -128,6 +128,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found an object of its history missing or altered; its log names it."
 
+      - alert: ArchiveCutOld
+        expr: buttonwood_archiver_cut_age_seconds > 30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The log archive's newest cut is {{ $value | humanizeDuration }} old, so a lost site would lose that much.
+
+      - alert: ArchiveMissesChains
+        expr: buttonwood_archiver_missing_chains > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The log archive lacks the certified header of {{ $value }} chains; `status` names them.
+
+      - alert: ArchiveExpiryFailing
+        expr: buttonwood_archiver_is_expiry_failing == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The archiver cannot list or delete its objects, so the log archive grows.
+
       # A repair during the start precedes the first scrape, so the counter need not increase.
       - alert: StorageRepaired
         expr: >-

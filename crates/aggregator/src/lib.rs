@@ -45,7 +45,7 @@ use crate::leader_check::CallerCheck;
 use crate::machine::Machine;
 use crate::proposer::{MAX_QUEUED_BATCHES, Proposer};
 use crate::recent_hashes::RecentHashes;
-pub use crate::recovery::{ChainCut, Cut, read_cut};
+pub use crate::recovery::{ChainCut, Cut, CutChoice, list_cut_choices, read_cut};
 use crate::recovery::{RestoreGuard, mark_missing_log};
 use crate::service::Aggregator;
 pub use crate::settings::AggregatorSettings;

@@ -130,23 +130,6 @@ impl LogHeader {
     }
 }
 
-/// For fuzz targets: decodes a log object's header without its checksum, and uses it as a reader does.
-pub fn decode_log_object(bytes: &[u8]) -> Option<usize> {
-    _ = (read_record_length(bytes), decode_record::<LogHeader>(bytes));
-    let mut header: LogHeader = decode(bytes).ok()?;
-    header.catalog.drop_expired_bases(header.number);
-    for (group, bases) in &header.catalog.bases {
-        bases.iter().for_each(|base| _ = header.catalog.find_object_range(*group, base));
-    }
-    Some(header.locate_sections(header.number).count())
-}
-
-/// For fuzz targets: likewise returns the chunks of a base's part.
-pub fn decode_base_part(bytes: &[u8]) -> Option<Vec<BackupChunk>> {
-    _ = std::str::from_utf8(bytes).map(|name| (PartName::parse(name), parse_log_name(name)));
-    decode::<BasePart>(bytes).ok().map(|part| part.chunks)
-}
-
 #[cfg(test)]
 mod tests {
     use buttonwood_protocol::ChainId;

@@ -11,6 +11,8 @@ mod catalog;
 mod cut_tracker;
 mod expiry;
 mod format;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod reader;
 mod session;
 mod settings;
@@ -25,7 +27,6 @@ use buttonwood_metrics::Monitored;
 use buttonwood_node::NodeContext;
 
 pub use crate::catalog::{ArchivedCut, Base};
-pub use crate::format::{decode_base_part, decode_log_object};
 pub use crate::reader::{ArchiveReader, ArchivedBackups, ChunkSink};
 pub use crate::settings::ArchiverSettings;
 use crate::status::StatusBoard;

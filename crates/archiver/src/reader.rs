@@ -86,6 +86,10 @@ impl ArchiveReader {
         self.catalog.cut.as_ref()
     }
 
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        self.catalog.bases.keys().copied().collect()
+    }
+
     /// Returns the group's base that has `newer_count` newer ones.
     pub fn find_base(&self, group: GroupId, newer_count: usize) -> Option<Base> {
         self.catalog.list_bases(group).iter().rev().nth(newer_count).copied()

@@ -39,7 +39,10 @@ pub use epoch_source::{ArchivedSource, EpochSource, LoadedEpoch};
 pub use history::{Compaction, Compactor, MigrationStep, Recall};
 pub use history_entries::EntryReader;
 pub use ledger::{DraftLedger, LedgerWrites};
-pub use machine::{Abandonment, ChainMachine, Replay, Rewind, check_backup_holds_header};
+pub use machine::{
+    Abandonment, ChainMachine, HeldHeaders, Replay, ReplayedChain, Rewind,
+    check_backup_holds_header,
+};
 pub use prepared_epoch::{PreparedEpoch, PreparedEpochs};
 pub use refusal::{
     Refusal, RefusalChanges, compute_refusal_bucket, list_refusals, list_revived_refusals,

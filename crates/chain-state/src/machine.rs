@@ -3,6 +3,7 @@
 mod abandonment;
 mod epochs;
 mod lost_history;
+mod rebuild;
 pub(super) mod rewind;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 
 pub use self::abandonment::Abandonment;
 pub use self::lost_history::{Replay, Rewind, check_backup_holds_header};
+pub use self::rebuild::{HeldHeaders, ReplayedChain};
 use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::has_table_operations;
 use super::tables::{self, StoredNodes};

@@ -108,6 +108,8 @@ pub enum Command {
     AddKey(crate::operator::AddKeyArguments),
     #[command(flatten)]
     Backup(crate::backup::BackupCommand),
+    /// Write a backup at the certified header of a chain that has lost all three replicas
+    Rebuild(crate::recovery::RebuildArguments),
     /// Run one node
     Node {
         /// The node's TOML file

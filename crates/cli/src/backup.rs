@@ -47,12 +47,16 @@ pub struct ReplicaArguments {
     state_directory: Option<PathBuf>,
 }
 
-fn convert_backup_error(error: BackupError) -> Failure {
+pub fn convert_backup_error(error: BackupError) -> Failure {
     let (class, code) = match error {
         BackupError::Local(error) => return Failure::from_admin_error(error),
-        BackupError::NotReplica(_) => (FailureClass::Usage, "INVALID_ARGUMENT"),
+        BackupError::NotReplica(_) | BackupError::NotChain(_) => {
+            (FailureClass::Usage, "INVALID_ARGUMENT")
+        }
         BackupError::Exists(_) => (FailureClass::Usage, "DATA_EXISTS"),
-        BackupError::Unavailable { .. } => (FailureClass::Retriable, "NOT_READY"),
+        BackupError::Unavailable { .. } | BackupError::Archive(_) => {
+            (FailureClass::Retriable, "NOT_READY")
+        }
         BackupError::ObjectStore(ColdError::NotConfigured) => {
             (FailureClass::Configuration, "CONFIG_MISSING_KEY")
         }
@@ -127,7 +131,7 @@ pub async fn back_up_network(
         member_chains,
         options.get_timeout(),
     );
-    describe_backup(output_directory, report.await.map_err(convert_backup_error)?)
+    describe_backup(output_directory, report.await.map_err(convert_backup_error)?, json!({}))
 }
 
 pub async fn verify_network_backup(
@@ -143,15 +147,20 @@ pub async fn verify_network_backup(
     let backup = open_backup(deployment.as_ref().map(Deployment::get_network_id))?;
     let scratch_directory = scratch_directory.unwrap_or_else(std::env::temp_dir);
     let report = backup.verify(deployment.as_ref(), &scratch_directory).await;
-    describe_backup(directory, report.map_err(convert_backup_error)?)
+    describe_backup(directory, report.map_err(convert_backup_error)?, json!({}))
 }
 
-fn describe_backup(directory: &Path, report: NetworkBackupReport) -> Result<Value, Failure> {
+/// The report also gets the fields of `details`.
+pub fn describe_backup(
+    directory: &Path,
+    report: NetworkBackupReport,
+    details: Value,
+) -> Result<Value, Failure> {
     let NetworkBackupReport { network, cut, failures, is_damaged, omitted_chains, reused_bytes } =
         report;
     let failed_chains =
         failures.iter().map(|(chain, cause)| json!({ "chain": chain.0, "cause": cause }));
-    let report = json!({
+    let mut report = json!({
         "directory": directory.display().to_string(),
         "network": network.to_string(),
         "cut_sequence": cut.sequence,
@@ -162,6 +171,7 @@ fn describe_backup(directory: &Path, report: NetworkBackupReport) -> Result<Valu
         "omitted_member_chains": Vec::from_iter(omitted_chains.iter().map(|chain| chain.0)),
         "failed_chains": Vec::from_iter(failed_chains),
     });
+    details.as_object().into_iter().flatten().for_each(|(key, value)| report[key] = value.clone());
     let (class, code) = match is_damaged {
         _ if failures.is_empty() => return Ok(report),
         true => (FailureClass::Verification, "BACKUP_INVALID"),

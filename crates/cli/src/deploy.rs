@@ -25,6 +25,7 @@ use crate::failure::{Failure, FailureClass};
 use crate::operator::add_publication;
 use crate::output::print_notice;
 use crate::placement::{apply_topology_file, run_controller};
+use crate::recovery::{AssembleArguments, assemble_backup, extract_chain};
 
 /// `deploy status` names this many of a host's nodes that are not ready.
 const MAX_LISTED_PROBLEMS: usize = 3;
@@ -40,7 +41,12 @@ pub struct DeployArguments {
 #[derive(Subcommand)]
 enum DeployCommand {
     /// Create a network from a topology file, and write each host's bundle
-    Generate { topology_file: PathBuf },
+    Generate {
+        topology_file: PathBuf,
+        /// Accept that one of several zones holds two replicas of a group, so that its loss stops the group
+        #[arg(long)]
+        accept_zone_majority: bool,
+    },
     /// Initialize the Raft groups once every host runs, and wait until ready; safe to repeat
     Init {
         /// Initialize from a copy of the generated directory; this resets a network that has run
@@ -87,6 +93,15 @@ enum DeployCommand {
         #[arg(long = "member-chain", value_name = "CHAIN")]
         member_chains: Vec<ChainId>,
     },
+    /// Write a backup at the newest cut that the log archive, backups and surviving disks hold together
+    AssembleBackup(AssembleArguments),
+    /// Write what the log archive holds of one chain as a replica's backup, for `rebuild`
+    ExtractChain {
+        #[arg(long)]
+        chain: ChainId,
+        #[arg(long, value_name = "FILE")]
+        output_file: PathBuf,
+    },
     /// Check, without a network or keys, that a backup restores every chain to its cut
     VerifyBackup {
         backup_directory: PathBuf,
@@ -120,7 +135,9 @@ pub async fn run_command(
     let deadline = Instant::now() + options.get_timeout();
     raise_open_file_limit();
     match arguments.command {
-        DeployCommand::Generate { topology_file } => generate_bundles(&topology_file, root),
+        DeployCommand::Generate { topology_file, accept_zone_majority } => {
+            generate_bundles(&topology_file, root, accept_zone_majority)
+        }
         DeployCommand::Init { force } => {
             let deployment = open_deployment(root).await?;
             if !force {
@@ -171,6 +188,12 @@ pub async fn run_command(
                 options,
             )
             .await
+        }
+        DeployCommand::AssembleBackup(arguments) => {
+            assemble_backup(&Deployment::open(root)?, arguments).await
+        }
+        DeployCommand::ExtractChain { chain, output_file } => {
+            extract_chain(&Deployment::open(root)?, chain, &output_file).await
         }
         DeployCommand::VerifyBackup { backup_directory, scratch_directory } => {
             verify_network_backup(&backup_directory, scratch_directory, options).await
@@ -264,7 +287,27 @@ async fn open_with_hosts(root: &Path) -> Result<Deployment, Failure> {
     Ok(deployment)
 }
 
-fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure> {
+fn check_zone_majorities(topology: &Topology) -> Result<(), Failure> {
+    let counts = topology.count_zone_majorities().map_err(Failure::from_admin_error)?;
+    let zones =
+        Vec::from_iter(counts.iter().map(|(zone, count)| format!("{count} in zone {zone:?}")));
+    if zones.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "groups have a majority of their replicas in one zone ({}), so the loss of that zone stops them \
+         until a recovery, which can lose confirmed payments; use three zones, or pass \
+         --accept-zone-majority",
+        zones.join(", ")
+    );
+    Err(Failure::new(FailureClass::Usage, "ZONE_HOLDS_MAJORITY", message))
+}
+
+fn generate_bundles(
+    topology_file: &Path,
+    root: &Path,
+    accepts_zone_majority: bool,
+) -> Result<Value, Failure> {
     if Deployment::exists(root) {
         let message = format!(
             "{} already holds a network, whose keys cannot be recreated; choose another --deployment",
@@ -273,6 +316,9 @@ fn generate_bundles(topology_file: &Path, root: &Path) -> Result<Value, Failure>
         return Err(Failure::new(FailureClass::Usage, "DEPLOYMENT_EXISTS", message));
     }
     let topology = Topology::read(topology_file)?;
+    if !accepts_zone_majority {
+        check_zone_majorities(&topology)?;
+    }
     let (hosts, zone_model) = (topology.hosts.clone(), ZoneModel::new(&topology));
     if topology.spec.object_store.is_some() && !topology.spec.has_archiver() {
         print_notice(

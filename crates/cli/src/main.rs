@@ -28,6 +28,7 @@ mod payout;
 mod placement;
 mod policy;
 mod queries;
+mod recovery;
 mod signals;
 mod signer;
 mod statement;
@@ -75,6 +76,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Token(command) => run_async(tokens::run_command(command, options)),
         Command::Policy(command) => run_async(policy::run_command(command, options)),
         Command::Backup(command) => run_async(backup::run_command(command)),
+        Command::Rebuild(arguments) => run_async(recovery::rebuild(arguments, options)),
         Command::Claim(command) => run_async(claims::run_command(command, options)),
         Command::Query(command) => run_async(queries::run_command(command, options)),
         Command::Listing(command) => run_async(listings::run_command(command, options)),

@@ -42,7 +42,10 @@ pub use loopback_ports::{LoopbackPorts, PortRange};
 pub use member::{
     Admission, AdmissionRequest, Member, MonitoringOptions, ReplicaAddresses, RequestedReplica,
 };
-pub use network_backup::{NetworkBackup, NetworkBackupReport, RestoreOutcome};
+pub use network_backup::{
+    AssemblyOptions, AssemblyReport, CutOption, ExportVisitor, NetworkBackup, NetworkBackupReport,
+    RebuildReport, RecoverySources, RestoreOutcome, rebuild_chain, select_cut,
+};
 pub use network_health::NodeHealth;
 pub use object_store_spec::ObjectStoreSpec;
 pub use operator::Operator;

@@ -74,6 +74,11 @@ fn get_owner(node: NodeId) -> String {
 }
 
 impl ObjectStoreSpec {
+    /// Returns a store that no replica uses.
+    pub fn for_archiver(location: S3Location, credential: S3Credential) -> Self {
+        Self { location, credentials: BTreeMap::from([(get_owner(NodeId::Archiver), credential)]) }
+    }
+
     pub fn has_archiver(&self) -> bool {
         self.get_credential(NodeId::Archiver).is_some()
     }

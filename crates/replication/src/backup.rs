@@ -2,6 +2,7 @@
 //! makes up for it.
 
 mod editor;
+mod export;
 mod import;
 mod objects;
 mod replay;
@@ -18,10 +19,11 @@ use buttonwood_transport::{Endpoint, Receiver, Sender, Service};
 use tokio::time::timeout;
 
 pub use self::editor::BackupEditor;
+pub use self::export::{export_directory, export_empty_group};
 pub use self::import::{ImportedBackup, RESTORE_MARKER_FILE, import_backup};
 pub use self::objects::ObjectClient;
 pub(crate) use self::objects::serve_objects;
-pub use self::replay::{has_log_entries, list_cold_segments, replay_log};
+pub use self::replay::{has_log_entries, list_cold_segments, replay_log, replay_log_with};
 pub(crate) use self::server::serve_backups;
 pub use self::tail::{
     AppliedMark, CheckpointMark, LogPosition, TailBatch, TailRequest, TailStream,

@@ -235,9 +235,9 @@ impl LoadedNode {
         })
     }
 
-    /// Returns `host` with the object store of the configuration, if that has one.
+    /// Returns `host` with the object store of the configuration, unless it has one, as a simulated host may.
     pub fn attach_object_store(&self, host: Host) -> Host {
-        match self.object_store.clone() {
+        match self.object_store.clone().filter(|_| host.get_object_store().is_none()) {
             Some(store) => host.with_object_store(Some(store)),
             None => host,
         }

@@ -52,7 +52,7 @@ pub struct Client {
     aggregator: AggregatorClient,
     aggregator_replicas: Arc<[RpcClient<AggregatorService>]>,
     pub(crate) network: Arc<Network>,
-    history: Arc<Mutex<History>>,
+    pub(crate) history: Arc<Mutex<History>>,
     chains: Arc<[ChainConnections]>,
     /// Where calls that are retried go.
     retry_target: Target,

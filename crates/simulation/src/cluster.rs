@@ -179,8 +179,14 @@ impl Cluster {
     }
 
     pub(crate) fn get_object_store(&self, node: NodeId) -> Option<SimulatedObjectStore> {
-        let group = node.get_group().filter(|_| self.network.configuration.has_object_store)?;
-        Some(self.object_store.clone().with_prefix(format!("{group}/")))
+        let owner = match node {
+            NodeId::Archiver => node.to_string(),
+            _ => node
+                .get_group()
+                .filter(|_| self.network.configuration.has_object_store)?
+                .to_string(),
+        };
+        Some(self.object_store.clone().with_prefix(format!("{owner}/")))
     }
 
     /// Copies its bundle to `machine` again, unless the bundle is that of its replacement by now.
@@ -350,7 +356,13 @@ impl Cluster {
     pub fn list_servers(&self) -> Vec<NodeId> {
         let replicas = self.list_groups().into_iter().flat_map(list_replicas);
         let relayers = (0..self.network.configuration.relayer_count).map(NodeId::Relayer);
-        replicas.chain(self.list_checkers()).chain(relayers).chain(GATEWAYS).collect()
+        let archiver = self.network.configuration.has_archiver.then_some(NodeId::Archiver);
+        replicas
+            .chain(self.list_checkers())
+            .chain(relayers)
+            .chain(GATEWAYS)
+            .chain(archiver)
+            .collect()
     }
 
     /// Lists the message of each chain replica that has halted.

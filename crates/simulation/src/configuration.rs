@@ -35,6 +35,8 @@ pub struct Configuration {
     /// Whether the network is recovered from a backup before the other faults. Not with `has_controller`.
     pub has_recovery: bool,
     pub has_object_store: bool,
+    /// Whether an archiver runs, and a disaster follows the other faults. Not with `has_recovery` or `has_controller`.
+    pub has_archiver: bool,
     /// How long the workload runs before the first fault, so that the chains have old history.
     pub warm_up_duration: Duration,
     /// Prints faults and the nodes' log events up to this level.
@@ -68,6 +70,7 @@ impl Configuration {
             has_controller: false,
             has_recovery: false,
             has_object_store: false,
+            has_archiver: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,
         }
@@ -80,6 +83,15 @@ impl Configuration {
             (settings.offload_delay_ms, settings.min_segment_bytes) = (500, 512);
         }
         Self { has_object_store: true, ..self }
+    }
+
+    /// Adds an object store and an archiver. A log that is purged at once could not be followed.
+    pub fn with_archiver(mut self) -> Self {
+        let chains = self.chains.iter_mut().map(|chain| &mut chain.replication);
+        for settings in chains.chain([&mut self.aggregator.replication]) {
+            settings.retained_log_bytes = settings.retained_log_bytes.max(256 << 10);
+        }
+        Self { has_archiver: true, ..self.with_object_store() }
     }
 
     /// Draws every setting from `seed`. A third of the seeds have an object store, and half of those
@@ -133,6 +145,7 @@ impl Configuration {
             has_controller: false,
             has_recovery: false,
             has_object_store: false,
+            has_archiver: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,
         }

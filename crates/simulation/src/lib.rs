@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 mod configuration;
 mod deployment_files;
+mod disaster;
 mod faults;
 mod gateway_calls;
 mod history;

@@ -36,6 +36,9 @@ struct Arguments {
     /// Recovers the network from a backup before the other faults.
     #[arg(long, conflicts_with = "placement")]
     recovery: bool,
+    /// Runs an archiver, and after the other faults destroys disks and recovers from what is left.
+    #[arg(long, conflicts_with_all = ["placement", "recovery"])]
+    archive: bool,
 }
 
 fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
@@ -45,6 +48,8 @@ fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
         has_recovery: arguments.recovery,
         ..Configuration::draw(seed)
     };
+    let configuration =
+        if arguments.archive { configuration.with_archiver() } else { configuration };
     if arguments.log_level.is_some() {
         println!("{configuration:?}");
     }

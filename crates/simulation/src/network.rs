@@ -1,6 +1,7 @@
 //! What a simulated network starts from: its files, genesis, wallets and tokens.
 
-use buttonwood_deployment::{ChainSpec, NetworkSpec, SigningKeys};
+use buttonwood_deployment::object_store::{S3Credential, S3Location};
+use buttonwood_deployment::{ChainSpec, NetworkSpec, ObjectStoreSpec, SigningKeys};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Address, Allocation, Amount, ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, SecretKey,
@@ -21,6 +22,14 @@ const RICH_BALANCE: u128 = 1 << 40;
 /// Returns the one token that `issuer` issues. Every chain starts with some of each token.
 pub fn get_token(issuer: ChainId) -> TokenId {
     TokenId { issuer, index: 0 }
+}
+
+/// Only makes the archiver's configuration valid. Its machine has the simulated store, which it uses instead.
+fn build_archiver_store() -> ObjectStoreSpec {
+    let [region, bucket, prefix, access_key_id, secret_access_key] =
+        ["simulated"; 5].map(String::from);
+    let location = S3Location { endpoint: "https://store.invalid".into(), region, bucket, prefix };
+    ObjectStoreSpec::for_archiver(location, S3Credential { access_key_id, secret_access_key })
 }
 
 pub(crate) struct Network {
@@ -71,6 +80,13 @@ impl Network {
             ..NetworkSpec::new(vec![chain_spec; tokens.len()])
         };
         spec.settings.aggregator = configuration.aggregator.clone();
+        if configuration.has_archiver {
+            spec.object_store = Some(build_archiver_store());
+            (
+                spec.settings.archiver.base_interval_seconds,
+                spec.settings.archiver.retention_seconds,
+            ) = (8, 8);
+        }
         // The default depends on the real machine's core count.
         spec.settings.checker.worker_count = Some(2);
         let files = match configuration.has_controller {

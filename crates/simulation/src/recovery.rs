@@ -153,12 +153,12 @@ fn return_lost_disk(cluster: &mut Cluster, node: NodeId, lost_disk: &SimulatedDi
     }
 }
 
-fn copy_disk(cluster: &Cluster, node: NodeId) -> SimulatedDisk {
+pub(crate) fn copy_disk(cluster: &Cluster, node: NodeId) -> SimulatedDisk {
     cluster.simulation.get_disk(cluster.get_machine(node)).copy()
 }
 
 /// Restarts every server on its current bundle, and those in `disks` on that disk.
-fn restart_servers(cluster: &mut Cluster, disks: Vec<(NodeId, SimulatedDisk)>) {
+pub(crate) fn restart_servers(cluster: &mut Cluster, disks: Vec<(NodeId, SimulatedDisk)>) {
     for (node, disk) in disks {
         cluster.simulation.replace_disk(cluster.get_machine(node), &disk);
     }
@@ -168,7 +168,7 @@ fn restart_servers(cluster: &mut Cluster, disks: Vec<(NodeId, SimulatedDisk)>) {
     }
 }
 
-fn draw_fault(cluster: &Cluster, random: &mut Random, name: &str) -> bool {
+pub(crate) fn draw_fault(cluster: &Cluster, random: &mut Random, name: &str) -> bool {
     let is_drawn = random.random_bool(0.5);
     if is_drawn {
         cluster.observations.lock().counters.add_count(format!("fault: recovery with {name}"), 1);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use buttonwood_protocol::encode;
 
 use crate::checks::list_violations;
+use crate::disaster::lose_disks_and_recover;
 use crate::faults::FaultInjector;
 use crate::hosts::inject_host_faults;
 use crate::recovery::lose_and_recover_history;
@@ -49,6 +50,10 @@ pub fn run_seed(configuration: Configuration) -> Report {
         resolve_undecided_expiries(&mut cluster, &workload, &clock_faults);
     }
     workload.finish(&mut cluster);
+    if cluster.network.configuration.has_archiver {
+        check_cluster(&mut cluster, clock_faults.clone());
+        lose_disks_and_recover(&mut cluster);
+    }
     let outcome = check_cluster(&mut cluster, clock_faults);
 
     let mut hasher = DefaultHasher::new();
@@ -58,7 +63,11 @@ pub fn run_seed(configuration: Configuration) -> Report {
     counters.add_count("run: simulated seconds", cluster.simulation.get_elapsed().as_secs());
     count_outcome(&outcome, &mut counters);
     for name in cluster.object_store.lock_objects().keys() {
-        let owner = if name.starts_with("chain") { "chains" } else { "the aggregator" };
+        let owner = match name.split('/').next() {
+            Some("aggregator") => "the aggregator",
+            Some("archiver") => "the archiver",
+            _ => "chains",
+        };
         counters.add_count(format!("run: objects of {owner}"), 1);
     }
     Report { trace_hash: hasher.finish(), counters }

@@ -3,6 +3,7 @@
 mod api;
 mod files;
 mod hashes;
+mod log_archive;
 mod messages;
 mod packed;
 mod proofs;
@@ -37,6 +38,7 @@ pub const TARGETS: &[Target] = &[
         ..Target::new("api-json", api::list_json_messages, api::run_json)
     },
     Target::new("raft-log", storage::list_log_images, storage::run_log_image),
+    Target::new("log-archive", log_archive::list_inputs, log_archive::run_input),
     Target::new("row-entry", rows::list_entries, rows::run_entry),
     Target::new("snapshot", storage::list_snapshots, storage::run_snapshot),
     Target {

@@ -1,7 +1,7 @@
 //! The cut that a backup of the aggregator fixes.
 
-use buttonwood_protocol::{ChainId, Checkpoint, EpochHeader, Genesis, Registry};
-use buttonwood_replication::replay_log;
+use buttonwood_protocol::{ChainId, Checkpoint, EpochHeader, Genesis, Hash, Height, Registry};
+use buttonwood_replication::{replay_log, replay_log_with};
 use buttonwood_storage::DataDirectory;
 
 use crate::state::AggregatorState;
@@ -35,4 +35,45 @@ pub async fn read_cut(directory: &DataDirectory, genesis: &Genesis) -> Result<Cu
         registry: state.get_registry().as_ref().clone(),
         chains: chains.collect(),
     })
+}
+
+/// A checkpoint at which a backup of the aggregator can be ended.
+#[derive(Clone, Debug)]
+pub struct CutChoice {
+    pub log_index: u64,
+    pub checkpoint: Checkpoint,
+    /// Of every chain's next position. It grows by one with each exit.
+    pub position_sum: u128,
+    /// In ascending order, the chains whose header under `checkpoint` is not available.
+    pub lacking_chains: Vec<ChainId>,
+}
+
+/// As [`read_cut`], but returns the last checkpoint before each change of the lacking chains, and the
+/// very last one. `has_header` tells whether a chain's header of that height and hash is available.
+pub async fn list_cut_choices(
+    directory: &DataDirectory,
+    genesis: &Genesis,
+    has_header: impl Fn(ChainId, Height, &Hash) -> bool,
+) -> Result<Vec<CutChoice>, String> {
+    let mut choices = Vec::<CutChoice>::new();
+    let load = |store: &mut _| AggregatorState::load(genesis, store);
+    let replay = replay_log_with(directory, load, |state: &AggregatorState, position| {
+        let Some(checkpoint) = state.get_latest_checkpoint() else { return };
+        let (mut position_sum, mut lacking_chains) = (0, Vec::new());
+        for entry in (0..).map_while(|chain| state.get_chain(ChainId(chain)).ok()) {
+            let EpochHeader { chain, height, .. } = entry.header;
+            position_sum += u128::from(entry.header.get_next_position().0);
+            lacking_chains
+                .extend((!has_header(chain, height, &entry.header_hash)).then_some(chain));
+        }
+        choices.pop_if(|last| last.lacking_chains == lacking_chains);
+        choices.push(CutChoice {
+            log_index: position.index,
+            checkpoint,
+            position_sum,
+            lacking_chains,
+        });
+    });
+    replay.await.map_err(|error| error.to_string())?;
+    Ok(choices)
 }

@@ -10,6 +10,6 @@ mod disk_origin;
 mod guard;
 mod origin_marker;
 
-pub use cut::{ChainCut, Cut, read_cut};
+pub use cut::{ChainCut, Cut, CutChoice, list_cut_choices, read_cut};
 pub use guard::RestoreGuard;
 pub use origin_marker::mark_missing_log;

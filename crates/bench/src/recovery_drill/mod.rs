@@ -1,6 +1,8 @@
-//! `recovery-drill`: backs up a network under load, deletes every disk, and follows
+//! `recovery-drill`: destroys the disks of a network that has been under load, and follows
 //! `docs/recovery.md` with the real commands.
 
+mod comparison;
+mod disaster;
 mod probe;
 mod replayed_exits;
 mod site;
@@ -11,11 +13,13 @@ use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use buttonwood_client::messages::aggregator::NetworkStatus;
 use buttonwood_client::{Client, ClientSettings};
 use buttonwood_deployment::Deployment;
 use buttonwood_protocol::ClaimMode;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStderr};
 
 use self::probe::{Probe, check_claim_is_refused};
 use self::replayed_exits::count_replayed_exits;
@@ -26,6 +30,14 @@ use crate::scenario::{GenerateOptions, generate_trace};
 
 /// Withdrawn after the backup.
 const LOST_AMOUNT: u128 = 900_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Disaster {
+    /// Only the archiver and the object store survive.
+    EveryDisk,
+    /// One of three hosts survives.
+    LargerSite,
+}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct DrillOptions {
@@ -38,6 +50,17 @@ pub struct DrillOptions {
     /// In three zones.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=64))]
     host_count: u8,
+    /// Kill hosts three quarters into the load, and recover without a backup [default: recover from a backup]
+    #[arg(long, value_enum, conflicts_with = "host_count")]
+    disaster: Option<Disaster>,
+    /// A file with a topology's `object_store` table, whose prefix is unused. The archiver gets a host of its own.
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "disaster",
+        required_if_eq("disaster", "every-disk")
+    )]
+    object_store: Option<PathBuf>,
     /// The `buttonwood` executable [default: the one beside this program]
     #[arg(long)]
     node_binary: Option<PathBuf>,
@@ -54,7 +77,15 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
     trace.write(&directory.path().join("trace"))?;
     let last_time_ms = trace.transfers.last().map_or(0, |row| row.time_ms);
     let node_binary = find_node_binary(options.node_binary.as_deref())?;
-    let site = Site::create(directory.path(), node_binary, trace.chain_count, options.host_count)?;
+    let store_table = options.object_store.as_ref().map(fs::read_to_string).transpose();
+    let store_table = store_table.context("cannot read --object-store")?;
+    let site = Site::create(
+        directory.path(),
+        node_binary,
+        trace.chain_count,
+        options.host_count,
+        store_table,
+    )?;
     drop(trace);
     let drill = Drill {
         site,
@@ -65,15 +96,25 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
     };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let steps = async {
+        match options.disaster {
+            Some(disaster) => drill.run_disaster(disaster).await,
+            None => drill.run_steps().await,
+        }
+    };
     let report = runtime.block_on(async {
         tokio::select! {
             () = listen_for_signals()? => bail!("interrupted by a signal"),
-            report = drill.run_steps() => report,
+            report = steps => report,
         }
     })?;
     fs::write(output_directory.join("drill.json"), format!("{report:#}\n"))?;
     // Checked last, so that a deadline missed on a busy machine does not hide the other steps' results.
-    ensure!(report["load_passed"] == true, "the network recovered, but the load failed its checks");
+    ensure!(
+        report["load_passed"] != false,
+        "the network recovered, but the load failed its checks"
+    );
+    ensure!(report["failure"].is_null(), "the network recovered, but {}", report["failure"]);
     Ok(report)
 }
 
@@ -96,12 +137,28 @@ impl Timings {
     }
 }
 
+/// The standard error of the load.
+struct LoadOutput(Lines<BufReader<ChildStderr>>);
+
+impl LoadOutput {
+    /// Returns `false` if the output ends before a line with `text`. Cancelling the call loses no line.
+    async fn copy_until(&mut self, text: Option<&str>) -> bool {
+        while let Ok(Some(line)) = self.0.next_line().await {
+            eprintln!("{line}");
+            if text.is_some_and(|text| line.contains(text)) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
 struct Drill<'a> {
     site: Site,
     probe: Probe,
     directory: &'a Path,
     output_directory: &'a Path,
-    /// From the start of the load.
+    /// A quarter of the load's duration.
     backup_delay: Duration,
 }
 
@@ -120,25 +177,11 @@ impl Drill<'_> {
         timings
             .time_step("verify the backup", self.site.run_command("deploy verify-backup backup"))
             .await?;
-        let added_key = self.site.run_command("add-key aggregator --key-file next.key").await?;
-        let key = added_key["public_key"].as_str().context("add-key printed no public_key")?;
-        timings.time_step("restore the hosts", self.site.restore_hosts("backup")).await?;
-        self.site.start_hosts(&self.output_directory.join("logs-after"))?;
-        let client = self.connect_client().await?;
-        let cut_exit_count = timings.time_step("start halted", count_exits(&client)).await?;
-        let cut = client.get_network_status().await?;
-        self.site.run_expecting("status --check", 6).await?;
-        self.site.run_expecting("deploy status", 4).await?;
+        let (client, cut, loss) = self.restore_and_accept(&mut timings, &backup).await?;
+        let cut_exit_count = sum_exits(&cut);
         ensure!(
             cut_exit_count + 1 < last_exit_count,
             "the load ended before the cut; raise --duration-s"
-        );
-
-        let accept = format!("operator accept-loss --public-key {key}");
-        let loss = timings.time_step("accept the loss", self.site.run_command(&accept)).await?;
-        ensure!(
-            loss["cut_sequence"] == backup["cut_sequence"],
-            "the network did not resume at the backup's cut"
         );
         timings.time_step("settle on every chain", self.probe.settle_ring(&client)).await?;
         check_claim_is_refused(&client, &lost).await?;
@@ -183,11 +226,32 @@ impl Drill<'_> {
         Ok(Client::connect(&urls, ClientSettings::default()).await?)
     }
 
-    /// Runs `action` while `run` replays the trace. Also returns how `run` ended.
-    async fn run_under_load<T>(
-        &self,
-        action: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<(T, ExitStatus)> {
+    /// Restores the directory `backup`, and returns a client, the halted network's status and the loss.
+    async fn restore_and_accept(
+        &mut self,
+        timings: &mut Timings,
+        backup: &Value,
+    ) -> anyhow::Result<(Client, NetworkStatus, Value)> {
+        let added_key = self.site.run_command("add-key aggregator --key-file next.key").await?;
+        let key = added_key["public_key"].as_str().context("add-key printed no public_key")?;
+        timings.time_step("restore the hosts", self.site.restore_hosts("backup")).await?;
+        self.site.start_hosts(&self.output_directory.join("logs-after"))?;
+        let client = self.connect_client().await?;
+        timings.time_step("start halted", count_exits(&client)).await?;
+        let cut = client.get_network_status().await?;
+        self.site.run_expecting("status --check", 6).await?;
+        self.site.run_expecting("deploy status", 4).await?;
+        let accept = format!("operator accept-loss --public-key {key}");
+        let loss = timings.time_step("accept the loss", self.site.run_command(&accept)).await?;
+        ensure!(
+            loss["cut_sequence"] == backup["cut_sequence"],
+            "the network did not resume at the backup's cut"
+        );
+        Ok((client, cut, loss))
+    }
+
+    /// Returns once `run` replays the trace.
+    async fn start_load(&self) -> anyhow::Result<(Child, LoadOutput)> {
         let arguments = "run --trace trace --deployment deployment --output-directory";
         let mut command = self.site.build_command(&std::env::current_exe()?, arguments);
         command
@@ -195,23 +259,24 @@ impl Drill<'_> {
             .stdout(std::io::stderr())
             .stderr(Stdio::piped());
         let mut load = command.spawn()?;
-        let mut lines = BufReader::new(load.stderr.take().expect("it is piped")).lines();
-        let mut copy_lines_until = async |text: Option<&str>| {
-            while let Ok(Some(line)) = lines.next_line().await {
-                eprintln!("{line}");
-                if text.is_some_and(|text| line.contains(text)) {
-                    return true;
-                }
-            }
-            false
-        };
-        ensure!(copy_lines_until(Some("replaying the trace")).await, "the load did not start");
+        let mut lines =
+            LoadOutput(BufReader::new(load.stderr.take().expect("it is piped")).lines());
+        ensure!(lines.copy_until(Some("replaying the trace")).await, "the load did not start");
+        Ok((load, lines))
+    }
+
+    /// Runs `action` during the load. Also returns how that ended.
+    async fn run_under_load<T>(
+        &self,
+        action: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<(T, ExitStatus)> {
+        let (mut load, mut lines) = self.start_load().await?;
         let delayed_action = async {
             tokio::time::sleep(self.backup_delay).await;
             action.await
         };
         let (value, _) =
-            tokio::try_join!(delayed_action, async { Ok(copy_lines_until(None).await) })?;
+            tokio::try_join!(delayed_action, async { Ok(lines.copy_until(None).await) })?;
         Ok((value, load.wait().await?))
     }
 
@@ -223,6 +288,10 @@ impl Drill<'_> {
     }
 }
 
+fn sum_exits(status: &NetworkStatus) -> u64 {
+    status.chains.iter().map(|chain| chain.total.exits).sum()
+}
+
 async fn count_exits(client: &Client) -> anyhow::Result<u64> {
-    Ok(client.get_network_status().await?.chains.iter().map(|chain| chain.total.exits).sum())
+    Ok(sum_exits(&client.get_network_status().await?))
 }

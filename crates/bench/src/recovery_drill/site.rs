@@ -1,5 +1,6 @@
 //! [`Site`]: a deployment whose hosts are loopback addresses of this machine.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,9 @@ use tokio::process::{Child, Command};
 /// How long each step of a command may take.
 const TIMEOUT_SECONDS: u32 = 180;
 
+/// Killed nodes have exited after this, and the load has received their last answers.
+const EXIT_DELAY: std::time::Duration = std::time::Duration::from_secs(2);
+const ARCHIVER_HOST: &str = "archive";
 const MAX_HUB_NODES_PER_HOST: u32 = 32;
 const LOWEST_PORT: u16 = 7_000;
 
@@ -31,7 +35,8 @@ pub struct Site {
     directory: PathBuf,
     node_binary: PathBuf,
     hosts: Vec<String>,
-    supervisors: Vec<Child>,
+    /// By host, those that run.
+    supervisors: BTreeMap<String, Child>,
 }
 
 impl Site {
@@ -41,13 +46,15 @@ impl Site {
         node_binary: PathBuf,
         chain_count: u32,
         host_count: u8,
+        store_table: Option<String>,
     ) -> anyhow::Result<Self> {
         // A subnet of its own keeps the ports apart from those of other networks on this machine.
         let subnet = format!("127.{}.{}", rand::random_range(1..=254), rand::random::<u8>());
         let port_count = u16::try_from(chain_count + MAX_HUB_NODES_PER_HOST)?;
         let [port, public_port, monitoring_port] =
             find_free_ranges(&format!("{subnet}.1"), port_count)?;
-        let hosts = Vec::from_iter((1..=host_count).map(|index| format!("host{index}")));
+        let mut hosts = Vec::from_iter((1..=host_count).map(|index| format!("host{index}")));
+        hosts.extend(store_table.is_some().then(|| ARCHIVER_HOST.to_owned()));
         let tables = hosts.iter().zip(1..).map(|(name, index)| {
             format!(
                 "[[hosts]]\nname = '{name}'\nzone = 'zone{}'\naddress = '{subnet}.{index}'\n\
@@ -56,9 +63,19 @@ impl Site {
                 index % 3
             )
         });
-        let topology = format!("chain_count = {chain_count}\n{}", String::from_iter(tables));
+        let mut topology = format!("chain_count = {chain_count}\n{}", String::from_iter(tables));
+        topology.extend(store_table.map(|table| format!("roles = ['archiver']\n{table}")));
         fs::write(directory.join("topology.toml"), topology)?;
-        Ok(Self { directory: directory.to_owned(), node_binary, hosts, supervisors: Vec::new() })
+        Ok(Self {
+            directory: directory.to_owned(),
+            node_binary,
+            hosts,
+            supervisors: BTreeMap::new(),
+        })
+    }
+
+    pub fn has_archiver(&self) -> bool {
+        self.hosts.iter().any(|host| host == ARCHIVER_HOST)
     }
 
     /// `arguments` are separated by spaces.
@@ -94,21 +111,29 @@ impl Site {
         self.run_expecting(arguments, 0).await
     }
 
-    fn list_host_options(&self) -> impl Iterator<Item = (&str, String)> {
+    /// Lists the hosts that do not run, with their options.
+    fn list_stopped_hosts(&self) -> impl Iterator<Item = (&str, String)> {
         let build_options =
             |host| format!("--bundle deployment/hosts/{host} --data-directory disks/{host}");
-        self.hosts.iter().map(move |host| (host.as_str(), build_options(host)))
+        let hosts = self.hosts.iter().filter(|host| !self.supervisors.contains_key(*host));
+        hosts.map(move |host| (host.as_str(), build_options(host)))
     }
 
-    /// The logs go to `log_directory`, where they outlast the disks.
+    /// Starts those that do not run. The logs go to `log_directory`, where they outlast the disks.
     pub fn start_hosts(&mut self, log_directory: &Path) -> anyhow::Result<()> {
         fs::create_dir_all(log_directory)?;
-        let supervisors = self.list_host_options().map(|(host, options)| {
+        let supervisors = self.list_stopped_hosts().map(|(host, options)| {
             let log = File::create(log_directory.join(format!("{host}.log")))?;
             let mut command = self.build_command(&self.node_binary, &format!("host run {options}"));
-            command.arg("--log-directory").arg(log_directory).stderr(log).spawn()
+            command
+                .arg("--log-directory")
+                .arg(log_directory)
+                .stderr(log)
+                .spawn()
+                .map(|it| (host.to_owned(), it))
         });
-        self.supervisors = supervisors.collect::<Result<_, _>>()?;
+        let supervisors = supervisors.collect::<Result<Vec<_>, _>>()?;
+        self.supervisors.extend(supervisors);
         Ok(())
     }
 
@@ -126,8 +151,32 @@ impl Site {
         Ok(fs::remove_dir_all(self.directory.join("disks"))?)
     }
 
+    /// Kills all hosts but the archiver's at once, and deletes their disks. With `keeps_last_disk`, that one
+    /// is moved away instead, and its path is returned.
+    pub async fn kill_hosts(
+        &mut self,
+        keeps_last_disk: bool,
+    ) -> anyhow::Result<Option<&'static str>> {
+        let mut killed =
+            Vec::from_iter(self.supervisors.extract_if(.., |host, _| host != ARCHIVER_HOST));
+        // The nodes get SIGKILL when their supervisor dies.
+        killed.iter_mut().try_for_each(|(_, supervisor)| supervisor.start_kill())?;
+        let survivor = keeps_last_disk.then_some("survivor");
+        let last_index = killed.len() - 1;
+        tokio::time::sleep(EXIT_DELAY).await;
+        for (index, (host, mut supervisor)) in killed.into_iter().enumerate() {
+            supervisor.wait().await?;
+            let disk = self.directory.join("disks").join(host);
+            match survivor.filter(|_| index == last_index) {
+                Some(name) => fs::rename(disk, self.directory.join(name))?,
+                None => fs::remove_dir_all(disk)?,
+            }
+        }
+        Ok(survivor)
+    }
+
     pub async fn restore_hosts(&self, backup: &str) -> anyhow::Result<()> {
-        let restores = self.list_host_options().map(async |(_, options)| {
+        let restores = self.list_stopped_hosts().map(async |(_, options)| {
             self.run_command(&format!("host restore {backup} {options}")).await
         });
         futures::future::try_join_all(restores).await.map(drop)

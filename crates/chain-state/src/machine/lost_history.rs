@@ -4,10 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::recovery::AcceptedLoss;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
 use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height, RegistryVersion};
-use buttonwood_replication::{ReplicatedState, replay_log};
+use buttonwood_replication::ReplicatedState;
 use buttonwood_storage::{DataDirectory, StorageError, Store};
 
-use super::ChainMachine;
+use super::{ChainMachine, ReplayedChain};
 use crate::history::{HistoryForm, RecallPlan};
 use crate::tables::{LOSS_VERSION, SEAL_TIMES};
 use crate::{Command, EpochSource};
@@ -158,11 +158,8 @@ pub async fn check_backup_holds_header(
     genesis: &ChainGenesis,
     header: &EpochHeader,
 ) -> Result<(), String> {
-    let load = |store: &mut Store| {
-        ChainMachine::load(store).unwrap_or_else(|| ChainMachine::from_genesis(genesis, store))
-    };
     let ReplicatedState { mut machine, mut store } =
-        replay_log(directory, load).await.map_err(|error| error.to_string())?;
+        ReplayedChain::open(directory, genesis).await?.state;
     let last_height = machine.get_header().height;
     while let Some(plan) = RecallPlan::new(&store, last_height, header.height) {
         plan.fetch_records().await.map_err(|error| error.to_string())?.apply_to(&mut store);

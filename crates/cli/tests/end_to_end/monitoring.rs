@@ -19,6 +19,8 @@ use crate::harness::{Network, SUPPLY, wait_until};
 use crate::public_port::enable_tls;
 
 const ALERT_RULES: &str = include_str!("../../../../monitoring/alerts.yml");
+const ARCHIVER_MANUAL: &str = include_str!("../../../../docs/log-archive.md");
+const ARCHIVER_PREFIX: &str = "buttonwood_archiver_";
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 
 /// A histogram's series count as the histogram.
@@ -31,6 +33,16 @@ fn list_metric_names(text: &str) -> BTreeSet<String> {
         _ => name.to_owned(),
     };
     names.map(remove_suffix).collect()
+}
+
+/// Checks the metrics that only a network with an archiver has.
+pub fn check_archiver_metrics(network: &Network) {
+    let select_names = |names: BTreeSet<String>| {
+        BTreeSet::from_iter(names.into_iter().filter(|name| name.starts_with(ARCHIVER_PREFIX)))
+    };
+    let exported = select_names(list_exported_names(network));
+    assert!(select_names(list_metric_names(ALERT_RULES)).is_subset(&exported));
+    assert_eq!(list_metric_names(ARCHIVER_MANUAL), exported);
 }
 
 /// Scrapes every address in the targets file.
@@ -104,7 +116,9 @@ async fn metrics_show_transfers_refusals_and_equivocation() {
     wait_until("the chain misses its deadline", || sum(series) > 10.0);
 
     let exported = list_exported_names(&network);
-    let unknown = Vec::from_iter(list_metric_names(ALERT_RULES).difference(&exported).cloned());
+    let mut unknown = Vec::from_iter(list_metric_names(ALERT_RULES).difference(&exported).cloned());
+    // `check_archiver_metrics` covers these.
+    unknown.retain(|name| !name.starts_with(ARCHIVER_PREFIX));
     assert!(unknown.is_empty(), "the alert rules use {unknown:?}");
     let tables = MANUAL.split_once("## Logs").unwrap().0;
     assert_eq!(list_metric_names(tables), exported);

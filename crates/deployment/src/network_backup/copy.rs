@@ -5,7 +5,6 @@
 //! so each holds its header in the cut.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -16,7 +15,6 @@ use buttonwood_messages::health::NetworkProblem;
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{ChainId, GroupId, Hash, NodeId, REPLICA_COUNT, Registry, list_replicas};
 use buttonwood_replication::{ReplicaStatus, Role};
-use buttonwood_runtime::LockedFile;
 use buttonwood_storage::DirectoryIdentity;
 use buttonwood_transport::Endpoint;
 use futures::future::join_all;
@@ -25,16 +23,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{Instant, sleep};
 
-use super::manifest::{BackupFiles, BackupManifest, ObjectSource, get_group_path};
+use super::manifest::{
+    BackupFiles, BackupManifest, ObjectSource, get_genesis_path, get_group_path,
+};
+use super::partial_directory::PartialDirectory;
 use super::{NetworkBackup, NetworkBackupReport};
-use crate::backup::{
-    BackupBase, BackupError, CopyProgress, copy_replica, has_files, read_backup_base,
-};
+use crate::backup::{BackupBase, BackupError, CopyProgress, copy_replica, read_backup_base};
 use crate::error::{IoContext, refuse_spec};
-use crate::files::{
-    CHAIN_GENESIS, PUBLIC_MODE, create_directory, lock_file, remove_path, replace_file,
-    sync_parent_directory,
-};
+use crate::files::{CHAIN_GENESIS, PUBLIC_MODE, replace_file};
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator};
 
@@ -79,9 +75,7 @@ impl Deployment {
         member_chains: &[ChainId],
         timeout: Duration,
     ) -> Result<NetworkBackupReport, BackupError> {
-        if has_files(directory) || directory.is_file() {
-            return Err(BackupError::Exists(format!("{} exists already", directory.display())));
-        }
+        let partial = PartialDirectory::create(directory)?;
         if let Some(base_directory) = base_directory {
             NetworkBackup::open(base_directory, Some(self.get_network_id()))?;
         }
@@ -93,16 +87,12 @@ impl Deployment {
             chains.insert(chain);
         }
         let operator = Operator::new(self)?;
-        let directory = std::path::absolute(directory).with_path("resolve", directory)?;
-        let name = directory.file_name().unwrap_or_default().display();
-        let partial = directory.with_file_name(format!(".{name}.partial"));
-        let _lock = lock_empty_directory(&partial)?;
         let run = BackupRun {
             deployment: self.clone(),
             registry: self.read_registry()?,
             endpoint: operator.get_endpoint().clone(),
             operator,
-            files: BackupFiles::new(&partial, self.get_network_id(), &partial),
+            files: BackupFiles::new(partial.get_path(), self.get_network_id(), partial.get_path()),
             base_directory: base_directory.map(Path::to_owned),
             reused_bytes: Mutex::default(),
             timeout,
@@ -113,23 +103,11 @@ impl Deployment {
             is_cut_fixed: SetOnce::new(),
             cut: SetOnce::new(),
         };
-        let manifest =
-            run.copy_groups(chains).await.inspect_err(|_| _ = fs::remove_dir_all(&partial))?;
-        manifest.write(&partial)?;
-        fs::rename(&partial, &directory).with_path("create", &directory)?;
-        sync_parent_directory(&directory)?;
+        let manifest = run.copy_groups(chains).await?;
+        manifest.write(partial.get_path())?;
+        partial.commit()?;
         Ok(manifest.build_report(BTreeMap::new()))
     }
-}
-
-/// Creates and locks `directory`, and removes what an interrupted backup has left in it.
-fn lock_empty_directory(directory: &Path) -> Result<LockedFile, DeploymentError> {
-    create_directory(directory)?;
-    let lock = lock_file(File::open(directory), directory)?;
-    for entry in fs::read_dir(directory).with_path("list", directory)? {
-        remove_path(&entry.with_path("list", directory)?.path())?;
-    }
-    Ok(lock)
 }
 
 /// Repeats `attempt`, with its index, unless the failure is on this machine or no replica answers.
@@ -255,7 +233,7 @@ impl BackupRun {
         let _slot = self.snapshot_slots.acquire().await;
         let genesis = self.deployment.read_chain_genesis(chain, &self.registry)?;
         let (path, bytes) = (
-            self.files.get_genesis_path(chain),
+            get_genesis_path(&self.files.directory, chain),
             CHAIN_GENESIS.encode(self.files.network, &genesis),
         );
         self.endpoint

@@ -23,6 +23,7 @@ use buttonwood_transport::Endpoint;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
+use super::cut_check::{check_cut_registry, check_cut_sequence};
 use super::trial_thread::run_trial_step;
 use crate::backup::{BackupError, ObjectDirectory, unpack_backup};
 use crate::error::IoContext;
@@ -87,10 +88,6 @@ impl BackupFiles {
         }
     }
 
-    pub fn get_genesis_path(&self, chain: ChainId) -> PathBuf {
-        self.directory.join(format!("chain-{chain}{GENESIS_SUFFIX}"))
-    }
-
     /// Returns the hash of the group's file, and what `inspect` finds in a trial restore of it.
     async fn try_restore<T: Send + 'static>(
         &self,
@@ -149,7 +146,7 @@ impl BackupFiles {
         source: ObjectSource<'_>,
     ) -> Result<Hash, BackupError> {
         let (group, network) = (GroupId::Chain(header.chain), self.network);
-        let genesis_path = self.get_genesis_path(header.chain);
+        let genesis_path = get_genesis_path(&self.directory, header.chain);
         let inspect = async move |directory: &DataDirectory| {
             let genesis = CHAIN_GENESIS.read(&genesis_path, Some(network));
             let (_, genesis): (_, ChainGenesis) = genesis.map_err(|error| error.to_string())?;
@@ -160,6 +157,10 @@ impl BackupFiles {
         };
         Ok(self.try_restore(group, expected_hash, source, inspect).await?.0)
     }
+}
+
+pub(super) fn get_genesis_path(directory: &Path, chain: ChainId) -> PathBuf {
+    directory.join(format!("chain-{chain}{GENESIS_SUFFIX}"))
 }
 
 pub(super) fn get_group_path(directory: &Path, group: GroupId) -> PathBuf {
@@ -233,7 +234,8 @@ impl NetworkBackup {
             return Err(BackupError::Invalid(cause.to_owned()));
         }
         if let Some(deployment) = deployment {
-            self.check_deployment(deployment, &cut.registry)?;
+            check_cut_sequence(&deployment.read_registry()?, &cut.checkpoint)?;
+            check_cut_registry(deployment, &cut.registry)?;
         }
         Ok(cut)
     }

@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use tempfile::TempDir;
 
 use super::NetworkBackup;
+use super::cut_check::check_cut_sequence;
 use super::manifest::{BackupFiles, MAX_CONCURRENT_RESTORES, get_group_path};
 use super::source_file::SourceFile;
 use crate::backup::{BackupError, ObjectDirectory, has_files, run_isolated};
@@ -66,7 +67,7 @@ impl NetworkBackup {
         bundle: &Deployment,
         data_directory: &Path,
     ) -> Result<BTreeMap<NodeId, Result<RestoreOutcome, BackupError>>, BackupError> {
-        self.check_cut_sequence(bundle)?;
+        check_cut_sequence(&bundle.read_registry()?, self.get_cut())?;
         let nodes = list_node_directories(&bundle.get_root().join(layout::NODES_DIRECTORY))?;
         // Other hosts need not have the aggregator's file, which holds the registry of the cut.
         if nodes.iter().any(|node| node.get_group() == Some(GroupId::Aggregator)) {

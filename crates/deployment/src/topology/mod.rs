@@ -9,7 +9,7 @@ mod placement;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use buttonwood_protocol::{NodeId, ProtocolVersion, SecretKey};
+use buttonwood_protocol::{NodeId, ProtocolVersion, REPLICA_COUNT, SecretKey};
 
 pub(crate) use self::allocation_spool::AllocationSpool;
 pub(crate) use self::host_spec::check_name;
@@ -91,6 +91,27 @@ impl Topology {
         })?;
         hosting.map_or(Ok(()), |hosting| initialize_placement(&deployment, hosting))?;
         Ok(deployment)
+    }
+
+    /// Returns how many groups have a majority of their replicas in each zone that has any such group.
+    /// It is empty if all nodes but the archiver are in one zone, which nobody expects to lose.
+    pub fn count_zone_majorities(&self) -> Result<BTreeMap<String, usize>, DeploymentError> {
+        let zones = BTreeMap::from_iter(self.hosts.iter().map(|host| (&host.name, &host.zone)));
+        let (mut used_zones, mut replica_counts) = (BTreeSet::new(), BTreeMap::new());
+        for (node, location) in self.locate_nodes().map_err(refuse_spec)? {
+            let Some(host) = location.host.filter(|_| node != NodeId::Archiver) else { continue };
+            used_zones.insert(zones[&host]);
+            if let Some(group) = node.get_group() {
+                *replica_counts.entry((zones[&host], group)).or_insert(0) += 1;
+            }
+        }
+        let mut group_counts = BTreeMap::new();
+        for ((zone, _), count) in replica_counts {
+            if used_zones.len() > 1 && count > REPLICA_COUNT / 2 {
+                *group_counts.entry(zone.clone()).or_default() += 1;
+            }
+        }
+        Ok(group_counts)
     }
 
     /// Returns `None` without a controller.

@@ -1,10 +1,11 @@
 //! [`BackupEditor`]: extends or shortens the log of a backup, as its chunks pass. No IO.
 
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 
 use super::{BackupChunk, CHUNK_BYTES, Content};
 use crate::history::History;
-use crate::types::{Entry, get_next_index};
+use crate::types::{Entry, LogId, Payload, get_next_index};
 
 #[derive(Default)]
 pub struct BackupEditor {
@@ -12,6 +13,8 @@ pub struct BackupEditor {
     max_index: Option<u64>,
     /// The first entry that the chunks so far lack.
     next_index: u64,
+    /// Of the last entry that [`Self::filter_chunk`] has seen.
+    last_term: u64,
     history: Option<History>,
 }
 
@@ -38,6 +41,7 @@ impl BackupEditor {
             }
             Content::Start { flushed_id } => {
                 self.next_index = get_next_index(flushed_id);
+                self.last_term = flushed_id.map_or(0, |id| id.term);
                 Content::Start { flushed_id }
             }
             Content::Entries(mut entries) => {
@@ -46,7 +50,7 @@ impl BackupEditor {
                     if entry.id.index != self.next_index {
                         return Err(format!("its log lacks entry {}", self.next_index));
                     }
-                    self.next_index += 1;
+                    (self.next_index, self.last_term) = (self.next_index + 1, entry.id.term);
                 }
                 if entries.is_empty() {
                     return Ok(None);
@@ -87,6 +91,24 @@ impl BackupEditor {
         Ok(batches.into_iter().map(|entries| BackupChunk(Content::Entries(entries))).collect())
     }
 
+    /// Returns the chunk after which the log continues in the new history `id`. The group may have used the
+    /// next entries' ids for other commands, and a disk that has those must count as diverged.
+    pub fn begin_history(&mut self, id: u64) -> BackupChunk {
+        let base_id =
+            self.next_index.checked_sub(1).map(|index| LogId { term: self.last_term, index });
+        self.last_term = self.last_term.saturating_add(1);
+        let mut history = self.history.take().unwrap_or_default().create_branch(id, base_id);
+        history.mark_irrevocable(LogId { term: self.last_term, index: self.next_index });
+        BackupChunk(Content::History(self.history.insert(history).clone()))
+    }
+
+    /// Returns the chunk that adds `command`, after [`Self::begin_history`].
+    pub fn append_command(&mut self, command: Bytes) -> BackupChunk {
+        let id = LogId { term: self.last_term, index: self.next_index };
+        self.next_index += 1;
+        BackupChunk(Content::Entries(vec![Entry { id, payload: Payload::Command(command) }]))
+    }
+
     /// Returns the backup's last chunk.
     pub fn finish(self) -> Result<BackupChunk, String> {
         let last_index = self.next_index.checked_sub(1).ok_or("it has no log entry")?;
@@ -99,7 +121,6 @@ mod tests {
     use buttonwood_protocol::encode;
 
     use super::*;
-    use crate::types::{LogId, Payload};
 
     fn build_entries(indexes: impl IntoIterator<Item = u64>) -> Vec<Entry> {
         let build_entry = |index| Entry { id: LogId { term: 1, index }, payload: Payload::Blank };
@@ -128,6 +149,23 @@ mod tests {
         }
         assert!(editor.append_entries(&[1, 2, 3]).is_err());
         assert_eq!(editor.finish().unwrap().get_last_index(), Some(7));
+    }
+
+    #[test]
+    fn an_appended_command_conflicts_with_every_later_entry_of_the_original_history() {
+        let (mut editor, original) =
+            (BackupEditor::default(), History::default().create_branch(1, None));
+        for chunk in [build_start(4), BackupChunk(Content::History(original.clone()))] {
+            editor.filter_chunk(chunk).unwrap();
+        }
+        let Content::History(history) = editor.begin_history(2).0 else {
+            panic!("it is no history")
+        };
+        assert_eq!(list_indexes([editor.append_command(Bytes::new())]), [5]);
+        let agreements =
+            [4, 5].map(|index| history.agrees_until(&original, Some(LogId { term: 1, index })));
+        assert_eq!(agreements, [true, false]);
+        assert!(history.has_discarded(&original));
     }
 
     #[test]

@@ -2,8 +2,8 @@
 
 use buttonwood_storage::{ColdSegment, DataDirectory, Store};
 
-use super::CHUNK_BYTES;
 use super::import::{ImportedBackup, RESTORE_MARKER_FILE, find_cold_segment};
+use super::{CHUNK_BYTES, LogPosition};
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
 use crate::log::{Log, inspect_log};
@@ -14,7 +14,7 @@ use crate::{ReplicatedState, ReplicationError, StateMachine};
 const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 
 /// Returns the store, the log, and the index of the first entry that the store lacks.
-async fn open_for_reading(
+pub(super) async fn open_for_reading(
     directory: &DataDirectory,
 ) -> Result<(Store, Log, u64), ReplicationError> {
     let store = Store::open(directory)?;
@@ -92,8 +92,20 @@ pub async fn replay_log<M: StateMachine>(
     directory: &DataDirectory,
     load: impl FnOnce(&mut Store) -> M,
 ) -> Result<ReplicatedState<M>, ReplicationError> {
+    replay_log_with(directory, load, |_, _| {}).await
+}
+
+/// As [`replay_log`], and calls `visit` with the flushed state and with that after each entry.
+pub async fn replay_log_with<M: StateMachine>(
+    directory: &DataDirectory,
+    load: impl FnOnce(&mut Store) -> M,
+    mut visit: impl FnMut(&M, LogPosition),
+) -> Result<ReplicatedState<M>, ReplicationError> {
     let (mut store, log, mut index) = open_for_reading(directory).await?;
+    let history_id = log.get_history().unwrap_or_default().history.get_id();
+    let flushed_id = FlushedState::new(store.get_flushed_snapshot()).id;
     let mut state = ReplicatedState { machine: load(&mut store), store };
+    flushed_id.inspect(|id| visit(&state.machine, LogPosition::new(history_id, *id)));
     let end_index = get_next_index(log.get_last_id());
     while index < end_index {
         for entry in log.read_entries(index..end_index, CHUNK_BYTES).await {
@@ -101,6 +113,7 @@ pub async fn replay_log<M: StateMachine>(
             if let Some(proposal) = entry.payload.to_proposal() {
                 state.apply_proposal(&proposal);
             }
+            visit(&state.machine, LogPosition::new(history_id, entry.id));
         }
         if state.store.get_unflushed_bytes() >= MAX_UNFLUSHED_BYTES {
             state.machine.prepare_flush(&mut state.store);

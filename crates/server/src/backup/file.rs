@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Hash, NetworkId, NodeId};
+use buttonwood_protocol::{GroupId, Hash, NetworkId, NodeId};
 use buttonwood_replication::{BackupChunk, BackupStream, ImportedBackup, import_backup};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{
@@ -24,10 +24,10 @@ use crate::error::IoContext;
 use crate::files::get_parent;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Header {
-    format_version: u32,
-    network: NetworkId,
-    node: NodeId,
+pub(super) struct Header {
+    pub format_version: u32,
+    pub network: NetworkId,
+    pub node: NodeId,
 }
 
 pub struct BackupSummary {
@@ -181,6 +181,38 @@ fn open_backup(
     Ok((reader, header.node))
 }
 
+/// Reads only the file's header.
+pub fn read_backup_group(path: &Path) -> Result<GroupId, BackupError> {
+    let header: Header = FrameReader::open(path)?.read_frame().map_err(BackupError::Invalid)?;
+    header.node.get_group().ok_or(BackupError::NotReplica(header.node))
+}
+
+/// Yields a backup's chunks, with those of its parts' files in their place.
+pub(super) struct ChunkReader<'a> {
+    path: &'a Path,
+    /// The replica that the backup was taken from.
+    node: NodeId,
+    frames: FrameReader,
+    part_chunks: PartChunks<'a>,
+}
+
+impl<'a> ChunkReader<'a> {
+    pub fn open(path: &'a Path, identity: DirectoryIdentity) -> Result<Self, BackupError> {
+        let (frames, node) = open_backup(path, identity)?;
+        Ok(Self { path, node, frames, part_chunks: PartChunks::new(path, Default::default()) })
+    }
+
+    pub fn read_chunk(&mut self) -> Result<BackupChunk, String> {
+        if let Some(chunk) = self.part_chunks.read_chunk()? {
+            return Ok(chunk);
+        }
+        let chunk: BackupChunk = self.frames.read_frame()?;
+        let Some(parts) = chunk.get_parts() else { return Ok(chunk) };
+        self.part_chunks = PartChunks::new(self.path, parts.clone());
+        Ok(BackupChunk::from_state(parts.build_first_chunk()))
+    }
+}
+
 /// Builds the data directory of `identity` under `parent`, from a backup of any replica of its
 /// group. It blocks its runtime.
 pub async fn unpack_backup(
@@ -188,7 +220,8 @@ pub async fn unpack_backup(
     identity: DirectoryIdentity,
     parent: &Path,
 ) -> Result<UnpackedBackup, BackupError> {
-    let (mut reader, node) = open_backup(path, identity)?;
+    let mut reader = ChunkReader::open(path, identity)?;
+    let node = reader.node;
     let temporary_directory =
         TempDir::with_prefix_in(".restore-", parent).with_path("write in", parent)?;
 
@@ -197,20 +230,10 @@ pub async fn unpack_backup(
     let host = Host::real().with_object_store(Some(Arc::new(objects.clone())));
     let opened = DataDirectory::open(&host, temporary_directory.path(), identity);
     let data_directory = opened.map_err(io::Error::other).with_path("write in", parent)?;
-    let mut part_chunks = PartChunks::new(path, Default::default());
-    let read_chunk = || {
-        if let Some(chunk) = part_chunks.read_chunk()? {
-            return Ok(chunk);
-        }
-        let chunk: BackupChunk = reader.read_frame()?;
-        let Some(parts) = chunk.get_parts() else { return Ok(chunk) };
-        part_chunks = PartChunks::new(path, parts.clone());
-        Ok(BackupChunk::from_state(parts.build_first_chunk()))
-    };
-    let imported = import_backup(&data_directory, read_chunk).await;
+    let imported = import_backup(&data_directory, || reader.read_chunk()).await;
     let ImportedBackup { last_log_index, cold_segments } =
         imported.map_err(BackupError::Invalid)?;
-    reader.check_end().map_err(BackupError::Invalid)?;
-    let summary = BackupSummary { node, last_log_index, hash: reader.hash };
+    reader.frames.check_end().map_err(BackupError::Invalid)?;
+    let summary = BackupSummary { node, last_log_index, hash: reader.frames.hash };
     Ok(UnpackedBackup { summary, data_directory, temporary_directory, cold_segments, objects })
 }

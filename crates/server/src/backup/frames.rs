@@ -50,6 +50,11 @@ impl FrameWriter {
         Ok(())
     }
 
+    /// Returns that of the last frame.
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
     pub fn sync_file(self) -> io::Result<NamedTempFile> {
         self.file.as_file().sync_all().map(|()| self.file)
     }

@@ -5,23 +5,29 @@ mod frames;
 mod objects;
 mod part_files;
 mod replica;
+mod writer;
 
 use buttonwood_protocol::NodeId;
 
 pub use self::file::{
-    BackupSummary, CopyProgress, ReplicaCopy, copy_replica, read_backup_base, run_isolated,
-    unpack_backup,
+    BackupSummary, CopyProgress, ReplicaCopy, copy_replica, read_backup_base, read_backup_group,
+    run_isolated, unpack_backup,
 };
 pub use self::frames::BACKUP_MAGIC;
 pub use self::objects::ObjectDirectory;
 pub use self::part_files::BackupBase;
 pub use self::replica::{has_files, remove_restore_marker};
+pub use self::writer::BackupWriter;
 use crate::DeploymentError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
     #[error("{0} has no data; only a replica of a chain or of the aggregator has")]
     NotReplica(NodeId),
+    #[error("{0} is not a replica of a chain")]
+    NotChain(NodeId),
+    #[error("cannot read the log archive: {0}")]
+    Archive(buttonwood_archiver::ArchiveError),
     #[error("{0}")]
     Exists(String),
     #[error("cannot back up {node}: {cause}")]

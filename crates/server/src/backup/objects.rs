@@ -26,6 +26,8 @@ use crate::files::{
 };
 
 const OBJECTS_DIRECTORY: &str = "objects";
+/// In the directory of an assembled backup that leaves some objects to the store.
+const PARTIAL_MARKER_FILE: &str = "others-in-store";
 /// Each takes up to 8 MiB of memory.
 const MAX_CONCURRENT_OBJECTS: usize = 4;
 const MAX_RESTORE_ATTEMPTS: usize = 6;
@@ -67,7 +69,9 @@ impl ObjectDirectory {
         endpoint: &Endpoint,
         replica: NodeId,
     ) -> Result<(), BackupError> {
-        let Some(first) = segments.first() else { return Ok(()) };
+        if segments.is_empty() {
+            return Ok(());
+        }
         create_directory(&self.0)?;
         let client = &ObjectClient::new(endpoint, replica);
         let copy_object = |segment| async move {
@@ -94,8 +98,57 @@ impl ObjectDirectory {
             endpoint.get_host().run_blocking(write).await
         };
         process_segments(segments, copy_object).await?;
-        let entries = [&self.get_path(first), &self.0, get_parent(&self.0)];
+        self.sync_directories()
+    }
+
+    /// Links or copies those objects of `segments` that one of `sources` has intact. Returns whether it
+    /// now has all.
+    pub async fn link_objects(
+        &self,
+        segments: &[ColdSegment],
+        sources: &[Self],
+    ) -> Result<bool, BackupError> {
+        for source in sources.iter().filter(|source| source.0.exists()) {
+            create_directory(&self.0)?;
+            let link_object = |segment| async move {
+                let path = self.get_path(segment);
+                if !path.exists()
+                    && let Ok(bytes) = source.read_object(segment).await
+                    && fs::hard_link(source.get_path(segment), &path).is_err()
+                {
+                    replace_file(&path, &bytes, SECRET_MODE)?;
+                }
+                Ok(())
+            };
+            process_segments(segments, link_object).await?;
+            self.sync_directories()?;
+        }
+        Ok(segments.iter().all(|segment| self.get_path(segment).exists()))
+    }
+
+    /// As [`Self::link_objects`], and notes that any others are only in the store.
+    pub async fn link_available_objects(
+        &self,
+        segments: &[ColdSegment],
+        sources: &[Self],
+    ) -> Result<(), BackupError> {
+        if !self.link_objects(segments, sources).await? {
+            create_directory(&self.0)?;
+            replace_file(&self.0.join(PARTIAL_MARKER_FILE), &[], SECRET_MODE)?;
+            self.sync_directories()?;
+        }
+        Ok(())
+    }
+
+    fn sync_directories(&self) -> Result<(), BackupError> {
+        let entries = [&self.0.join(PARTIAL_MARKER_FILE), &self.0, get_parent(&self.0)];
         Ok(entries.into_iter().try_for_each(sync_parent_directory)?)
+    }
+
+    /// Splits `segments` into those that this directory should have, and those that it leaves to the store.
+    fn partition_segments(&self, segments: &[ColdSegment]) -> (Vec<ColdSegment>, Vec<ColdSegment>) {
+        let is_partial = self.0.join(PARTIAL_MARKER_FILE).exists();
+        segments.iter().cloned().partition(|segment| !is_partial || self.get_path(segment).exists())
     }
 
     async fn read_object(&self, segment: &ColdSegment) -> Result<Bytes, BackupError> {
@@ -112,17 +165,22 @@ impl ObjectDirectory {
     }
 
     pub async fn verify_objects(&self, segments: &[ColdSegment]) -> Result<(), BackupError> {
+        let segments = &self.partition_segments(segments).0;
         process_segments(segments, |segment| async { self.read_object(segment).await.map(drop) })
             .await
     }
 
     /// Uploads each object of `segments` that the store of `host` lacks, and verifies all. It replaces none.
+    /// Of those that are left to the store it verifies the oldest and the newest, which finds a lost or
+    /// wrong bucket without reading years of history.
     pub async fn restore_objects(
         &self,
         segments: &[ColdSegment],
         host: Host,
     ) -> Result<(), BackupError> {
         let tier = &ColdTier::new(host);
+        let (mut segments, stored_segments) = self.partition_segments(segments);
+        segments.extend(stored_segments.first().into_iter().chain(stored_segments.last()).cloned());
         let restore_object = |segment| async move {
             // The group's other replicas upload the same objects meanwhile, which a store may refuse.
             let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
@@ -136,7 +194,7 @@ impl ObjectDirectory {
             }
             self.restore_object(segment, tier).await
         };
-        process_segments(segments, restore_object).await
+        process_segments(&segments, restore_object).await
     }
 
     async fn restore_object(

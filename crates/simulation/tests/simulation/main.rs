@@ -1,6 +1,7 @@
 //! Tests of the whole system in the simulation. They share one binary, which links once.
 
 mod abandonment;
+mod archive;
 mod certification;
 mod checks;
 mod compaction;

@@ -1,6 +1,7 @@
 //! What a chain's operator does while transfers flow: policy, backups and other software.
 
 mod backup;
+mod log_archive;
 mod object_store;
 mod other_software;
 mod policy;

@@ -19,7 +19,7 @@ use crate::harness::{Network, TIMEOUT, wait_until};
 
 const START_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/start-object-store");
 
-struct SeaweedFs {
+pub(super) struct SeaweedFs {
     process: Option<Child>,
     /// The first is that of S3, and the third that of the filer.
     addresses: Vec<String>,
@@ -28,7 +28,7 @@ struct SeaweedFs {
 }
 
 impl SeaweedFs {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let mut ports = LoopbackPorts::new(PortRange::Temporary);
         let addresses = (0..8).map(|_| ports.allocate_address().unwrap()).collect();
         let directory = tempfile::tempdir().unwrap();
@@ -41,7 +41,7 @@ impl SeaweedFs {
         self.directory.path().join(name)
     }
 
-    fn start_process(&mut self) {
+    pub fn start_process(&mut self) {
         let (table_path, log_path) = (self.get_path("object-store.toml"), self.get_path("log"));
         _ = fs::remove_file(&table_path);
         let ports = self.addresses.iter().map(|address| address.rsplit_once(':').unwrap().1);
@@ -60,7 +60,7 @@ impl SeaweedFs {
         });
     }
 
-    fn kill_process(&mut self) {
+    pub fn kill_process(&mut self) {
         if let Some(mut process) = self.process.take() {
             _ = process.kill();
             _ = process.wait();
@@ -114,7 +114,7 @@ async fn objects_are_create_only_and_a_credential_covers_one_prefix() {
     }
 }
 
-async fn start_network(server: &SeaweedFs) -> Network {
+pub(super) async fn start_network(server: &SeaweedFs) -> Network {
     let network = Network::start_with_spec(|spec| {
         spec.object_store =
             Some(ObjectStoreSpec::read(&server.get_path("object-store.toml"), 2).unwrap());

@@ -1,0 +1,86 @@
+//! The archiver under random faults, and recoveries from what a disaster then leaves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use buttonwood_archiver::ArchiveReader;
+use buttonwood_deployment::fetch_archive_status;
+use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use buttonwood_simulation::{Cluster, Configuration, Counters, Workload, run_seed};
+use buttonwood_transport::testing::list_replicas;
+
+#[test]
+fn each_disaster_after_random_faults_keeps_every_invariant() {
+    let mut totals = Counters::default();
+    for seed in 0..10 {
+        println!("seed {seed}");
+        for (name, count) in run_seed(Configuration::draw(seed).with_archiver()).counters.0 {
+            totals.add_count(name, count);
+        }
+    }
+    for name in [
+        "fault: disaster: EveryDisk",
+        "fault: disaster: LargerSite",
+        "run: chains rebuilt from the archive",
+        "fault: object store",
+    ] {
+        assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
+    }
+}
+
+/// Runs for `seconds`, and returns the age of the newest cut with its missing chains.
+fn run_and_get_cut(cluster: &mut Cluster, seconds: u64) -> (u64, Vec<ChainId>) {
+    cluster.simulation.run_for(Duration::from_secs(seconds));
+    let status = cluster.run_as_operator("the archive's status", |client| async move {
+        fetch_archive_status(&client.endpoint).await.unwrap()
+    });
+    let cut = status.cut.expect("the archiver has recorded a cut");
+    (status.time_ms - cut.time_ms, cut.missing_chains)
+}
+
+#[test]
+fn an_unreachable_chain_freezes_neither_the_cut_nor_the_expiry() {
+    let mut cluster = Cluster::start(Configuration::new(1).with_archiver());
+    let _workload = Workload::start(&cluster);
+    assert!(matches!(run_and_get_cut(&mut cluster, 5), (..=2_000, missing) if missing.is_empty()));
+    let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(ChainId(1))));
+    cluster.simulation.block_links(&replicas, &[cluster.get_machine(NodeId::Archiver)]);
+    let list_names = |cluster: &Cluster, part: &str| {
+        let objects = cluster.object_store.lock_objects();
+        Vec::from_iter(objects.keys().filter(|name| name.contains(part)).cloned())
+    };
+    let first_bases = list_names(&cluster, "base/chain-0");
+    assert!(
+        matches!(run_and_get_cut(&mut cluster, 30), (..=2_000, missing) if missing == [ChainId(1)])
+    );
+    let (last_bases, log_count) =
+        (list_names(&cluster, "base/chain-1"), list_names(&cluster, "log/").len());
+    run_and_get_cut(&mut cluster, 40);
+    assert!(!last_bases.is_empty() && list_names(&cluster, "base/chain-1") == last_bases);
+    assert!(list_names(&cluster, "base/chain-0").iter().all(|name| !first_bases.contains(name)));
+    assert!(list_names(&cluster, "log/").len() < log_count + 15);
+
+    cluster.simulation.heal_network();
+    assert!(matches!(run_and_get_cut(&mut cluster, 30), (..=2_000, missing) if missing.is_empty()));
+}
+
+#[test]
+fn an_archive_that_the_store_has_lost_is_written_again() {
+    let mut cluster = Cluster::start(Configuration::new(2).with_archiver());
+    let _workload = Workload::start(&cluster);
+    run_and_get_cut(&mut cluster, 5);
+    cluster.object_store.lock_objects().retain(|name, _| !name.starts_with("archiver/"));
+    cluster.simulation.run_for(Duration::from_secs(20));
+    let store = Arc::new(cluster.object_store.clone().with_prefix("archiver/".into()));
+    let read_count = cluster.run_as_operator("reading the archive", move |client| async move {
+        let reader = ArchiveReader::open(store, client.endpoint.get_network_id()).await.unwrap();
+        let bases = reader
+            .list_groups()
+            .into_iter()
+            .map(|it| (it, reader.find_base(it, 0).unwrap(), Vec::new()));
+        let read = reader.read_backups(Vec::from_iter(bases)).await.unwrap();
+        assert_eq!(read.damaged_objects, [] as [String; 0]);
+        read.backups.values().flatten().count()
+    });
+    assert_eq!(read_count, 3);
+}
