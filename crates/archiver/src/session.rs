@@ -83,7 +83,8 @@ async fn run_session(
     store: ArchiveStore,
     board: Arc<StatusBoard>,
 ) -> Result<Infallible, ArchiveError> {
-    let LoadedCatalog { catalog, next_object, has_gap } = store.load_catalog().await?;
+    let loading = store.load_confirmed_catalog(context.get_host().get_random_u64());
+    let LoadedCatalog { catalog, next_object, has_gap, .. } = loading.await?;
     board.publish_cut(&catalog);
     let damaged_groups = Vec::from_iter(catalog.tails.keys().copied().filter(|_| has_gap));
     let mut state = ArchiveState::new(catalog, next_object, settings);

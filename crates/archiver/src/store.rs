@@ -17,6 +17,7 @@ use crate::format::{
     read_record_length,
 };
 
+const PROBE_DIRECTORY: &str = "probe";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request gets another second for each of these.
@@ -34,6 +35,8 @@ pub enum ArchiveError {
     Damaged(String),
     #[error("the archive is of network {0}; give each network its own prefix")]
     OtherNetwork(NetworkId),
+    #[error("the object store's answers contradict each other")]
+    Inconsistent,
     #[error("another archiver has written {0}")]
     Superseded(String),
     #[error("cannot write what was read from the archive: {0}")]
@@ -41,12 +44,15 @@ pub enum ArchiveError {
 }
 
 /// What the log objects say about the archive.
+#[derive(PartialEq, Eq)]
 pub(crate) struct LoadedCatalog {
     pub catalog: Catalog,
     /// The number after the last log object, intact or not.
     pub next_object: u64,
     /// Whether an intact object follows one that is missing or damaged.
     pub has_gap: bool,
+    /// Whether it was read from the newest objects, none of which seemed missing or damaged.
+    is_intact: bool,
 }
 
 #[derive(Clone)]
@@ -132,6 +138,33 @@ impl ArchiveStore {
         }
     }
 
+    /// As [`Self::load_catalog`], for a writer. Its next object replaces the catalog, so a store that only
+    /// misreads or hides objects for a while must not pass for one that has lost them.
+    pub async fn load_confirmed_catalog(&self, random: u64) -> Result<LoadedCatalog, ArchiveError> {
+        let loaded = self.load_catalog().await?;
+        if loaded.is_intact {
+            return Ok(loaded);
+        }
+        self.probe_store(random).await?;
+        let repeated = self.load_catalog().await?;
+        self.probe_store(!random).await?;
+        (repeated == loaded).then_some(loaded).ok_or(ArchiveError::Inconsistent)
+    }
+
+    /// Succeeds if the store returns and lists a new object.
+    async fn probe_store(&self, id: u64) -> Result<(), ArchiveError> {
+        let name = format!("{PROBE_DIRECTORY}/{id:016x}");
+        let probe = async {
+            self.write_object(&name, name.clone().into()).await?;
+            let is_listed = self.list_objects(PROBE_DIRECTORY).await?.contains_key(&name);
+            is_listed.then_some(()).ok_or(ArchiveError::Inconsistent)
+        };
+        let result = probe.await;
+        // The expiry reports a store that refuses deletions.
+        _ = self.delete_object(&name).await;
+        result
+    }
+
     /// Reads the newest whole catalog and the changes after it.
     pub async fn load_catalog(&self) -> Result<LoadedCatalog, ArchiveError> {
         let numbers = self.list_log_numbers().await?;
@@ -149,13 +182,14 @@ impl ArchiveStore {
             let has_gap = headers[0].0 - number + 1 != intact_count;
             let mut catalog = Catalog::default();
             headers.into_iter().rev().for_each(|(_, changes)| catalog.apply_changes(changes));
-            if next_object - number != intact_count {
+            let is_intact = next_object - number == intact_count;
+            if !is_intact {
                 // An object that could not be read may still have any group's last entries.
                 catalog.tails.values_mut().for_each(|tail| tail.end_object = next_object);
             }
-            return Ok(LoadedCatalog { catalog, next_object, has_gap });
+            return Ok(LoadedCatalog { catalog, next_object, has_gap, is_intact });
         }
         let catalog = Catalog { first_object: next_object, ..Catalog::default() };
-        Ok(LoadedCatalog { catalog, next_object, has_gap: false })
+        Ok(LoadedCatalog { catalog, next_object, has_gap: false, is_intact: false })
     }
 }

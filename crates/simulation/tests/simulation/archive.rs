@@ -6,6 +6,7 @@ use std::time::Duration;
 use buttonwood_archiver::ArchiveReader;
 use buttonwood_deployment::fetch_archive_status;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
+use buttonwood_runtime::simulation::ObjectStoreFault;
 use buttonwood_simulation::{Cluster, Configuration, Counters, Workload, run_seed};
 use buttonwood_transport::testing::list_replicas;
 
@@ -64,15 +65,10 @@ fn an_unreachable_chain_freezes_neither_the_cut_nor_the_expiry() {
     assert!(matches!(run_and_get_cut(&mut cluster, 30), (..=2_000, missing) if missing.is_empty()));
 }
 
-#[test]
-fn an_archive_that_the_store_has_lost_is_written_again() {
-    let mut cluster = Cluster::start(Configuration::new(2).with_archiver());
-    let _workload = Workload::start(&cluster);
-    run_and_get_cut(&mut cluster, 5);
-    cluster.object_store.lock_objects().retain(|name, _| !name.starts_with("archiver/"));
-    cluster.simulation.run_for(Duration::from_secs(20));
+/// Returns how many groups the archive has a whole backup of, from their newest bases.
+fn count_readable_groups(cluster: &mut Cluster) -> usize {
     let store = Arc::new(cluster.object_store.clone().with_prefix("archiver/".into()));
-    let read_count = cluster.run_as_operator("reading the archive", move |client| async move {
+    cluster.run_as_operator("reading the archive", move |client| async move {
         let reader = ArchiveReader::open(store, client.endpoint.get_network_id()).await.unwrap();
         let bases = reader
             .list_groups()
@@ -81,6 +77,26 @@ fn an_archive_that_the_store_has_lost_is_written_again() {
         let read = reader.read_backups(Vec::from_iter(bases)).await.unwrap();
         assert_eq!(read.damaged_objects, [] as [String; 0]);
         read.backups.values().flatten().count()
-    });
-    assert_eq!(read_count, 3);
+    })
+}
+
+#[test]
+fn an_archive_that_the_store_has_lost_is_written_again() {
+    let mut cluster = Cluster::start(Configuration::new(2).with_archiver());
+    let _workload = Workload::start(&cluster);
+    run_and_get_cut(&mut cluster, 5);
+    cluster.object_store.lock_objects().retain(|name, _| !name.starts_with("archiver/"));
+    cluster.simulation.run_for(Duration::from_secs(20));
+    assert_eq!(count_readable_groups(&mut cluster), 3);
+}
+
+#[test]
+fn an_archiver_that_cannot_read_the_catalog_does_not_replace_it() {
+    let mut cluster = Cluster::start(Configuration::new(3).with_archiver());
+    run_and_get_cut(&mut cluster, 5);
+    cluster.object_store.set_fault(Some(ObjectStoreFault::CorruptsReads));
+    cluster.simulation.run_for(Duration::from_secs(5));
+    cluster.simulation.set_paused(cluster.get_machine(NodeId::Archiver), true);
+    cluster.object_store.set_fault(None);
+    assert_eq!(count_readable_groups(&mut cluster), 3);
 }
