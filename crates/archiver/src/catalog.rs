@@ -10,6 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{ChainId, GroupId, Height};
 use buttonwood_replication::LogPosition;
 
+/// A cut's checkpoint can precede its log object by this many, and so precede a base of that age.
+const MAX_CUT_DELAY_OBJECTS: u64 = 2;
+
 /// The end of a group's current *run*: consecutive entries of one history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tail {
@@ -33,7 +36,7 @@ pub struct Base {
     pub(crate) first_object: u64,
     /// The log object that first listed it.
     pub(crate) recorded_object: u64,
-    /// The `end_object` of its run, once that has ended.
+    /// The `end_object` of its run, once that has ended, or the end of what is kept of its entries.
     pub(crate) end_object: Option<u64>,
 }
 
@@ -56,8 +59,8 @@ pub(crate) struct Catalog {
     /// Oldest first.
     pub bases: BTreeMap<GroupId, Vec<Base>>,
     pub cut: Option<ArchivedCut>,
-    /// The time of the newest cut that missed no chain.
-    pub complete_cut_time_ms: Option<u64>,
+    /// The newest cut that missed no chain.
+    pub complete_cut: Option<ArchivedCut>,
 }
 
 impl Catalog {
@@ -65,7 +68,7 @@ impl Catalog {
         self.tails.extend(changes.tails);
         self.bases.extend(changes.bases);
         self.first_object = changes.first_object;
-        (self.cut, self.complete_cut_time_ms) = (changes.cut, changes.complete_cut_time_ms);
+        (self.cut, self.complete_cut) = (changes.cut, changes.complete_cut);
     }
 
     pub fn list_bases(&self, group: GroupId) -> &[Base] {
@@ -100,12 +103,22 @@ impl Catalog {
     }
 
     /// Drops each base whose successor is `retention_objects` older than the newest cut. So a group
-    /// always keeps its last base, and nothing expires while no cut is recorded.
+    /// always keeps its last base, and nothing expires while no cut is recorded. The bases of the last
+    /// complete cut stay too, with their entries up to it, however long a chain is missing.
     pub fn drop_expired_bases(&mut self, retention_objects: u64) {
         let horizon = self.cut.as_ref().and_then(|cut| cut.object.checked_sub(retention_objects));
+        let complete_object = self.complete_cut.as_ref().map(|cut| cut.object);
         for bases in self.bases.values_mut() {
-            let kept_index = bases.iter().rposition(|base| Some(base.recorded_object) <= horizon);
-            bases.drain(..kept_index.unwrap_or(0));
+            let find_last =
+                |object| bases.iter().rposition(|it| Some(it.recorded_object) <= object);
+            let kept_index = find_last(horizon).unwrap_or(0);
+            let pinned = complete_object.and_then(|object| {
+                let index = find_last(object.checked_sub(MAX_CUT_DELAY_OBJECTS)).unwrap_or(0);
+                let base = bases[..kept_index].get(index)?;
+                let end_object = base.end_object.unwrap_or(u64::MAX).min(object.saturating_add(1));
+                Some(Base { end_object: Some(end_object), ..*base })
+            });
+            bases.splice(..kept_index, pinned);
         }
     }
 }

@@ -30,9 +30,10 @@ pub(crate) fn plan_expiry(
         let Some(part) = PartName::parse(name) else { continue };
         *stored_bytes.entry(part.base_id).or_default() += length;
         // The parts of a dropped base, or of a copy that has failed. One that runs is the group's latest.
-        let oldest = catalog.list_bases(part.group).first();
-        if (catalog.first_object..oldest.map_or(0, |it| it.first_object))
-            .contains(&part.first_object)
+        let bases = catalog.list_bases(part.group);
+        let expirable_numbers = catalog.first_object..bases.last().map_or(0, |it| it.first_object);
+        if expirable_numbers.contains(&part.first_object)
+            && bases.iter().all(|it| it.id != part.base_id)
         {
             plan.expired_names.push(name.clone());
         }

@@ -188,7 +188,7 @@ impl ArchiveState {
         });
         if !is_known {
             if cut.missing_chains.is_empty() {
-                self.catalog.complete_cut_time_ms = Some(cut.time_ms);
+                self.catalog.complete_cut = Some(cut.clone());
             }
             self.catalog.cut = Some(cut);
         }
@@ -214,7 +214,8 @@ impl ArchiveState {
                 tails: tails.iter().filter_map(|it| Some((*it, *whole.tails.get(it)?))).collect(),
                 bases: bases.iter().map(|it| (*it, whole.list_bases(*it).to_vec())).collect(),
                 cut: whole.cut.clone(),
-                ..*whole
+                complete_cut: whole.complete_cut.clone(),
+                first_object: whole.first_object,
             }
         };
         (self.next_object, self.pending_bytes) = (number + 1, 0);

@@ -86,7 +86,7 @@ impl StatusBoard {
     pub fn publish_cut(&self, stored: &Catalog) {
         let mut status = self.status.lock();
         (status.cut, status.complete_cut_time_ms) =
-            (stored.cut.clone(), stored.complete_cut_time_ms);
+            (stored.cut.clone(), stored.complete_cut.as_ref().map(|cut| cut.time_ms));
     }
 
     pub fn set_write_error(&self, error: Option<String>) {

@@ -113,7 +113,7 @@ fn a_late_chain_holds_the_cut_back_for_a_second_and_is_then_missing() {
     driver.add_checkpoint(3, [2, 3]);
     driver.add_checkpoint(4, [3, 4]);
     assert_eq!(driver.store_object(), Some((3, vec![ChainId(1)])));
-    assert_eq!(driver.stored.complete_cut_time_ms, Some(1));
+    assert_eq!(driver.stored.complete_cut.as_ref().unwrap().sequence, 1);
     assert_eq!(driver.state.list_overdue_groups(driver.now), [CHAINS[1]]);
 
     driver.add_epoch(0, 3);
@@ -160,7 +160,7 @@ fn only_what_a_later_base_has_replaced_for_the_retention_expires() {
     driver.advance_first_chain(3..8, 1);
     driver.add_base(GroupId::Aggregator);
     driver.add_base(CHAINS[0]);
-    driver.advance_first_chain(8..16, 2);
+    driver.advance_first_chain(8..16, 1);
     assert_eq!(driver.plan_expiry(u64::MAX), ExpiryPlan::default());
 
     driver.advance_first_chain(16..40, 2);
@@ -175,6 +175,21 @@ fn only_what_a_later_base_has_replaced_for_the_retention_expires() {
         driver.plan_expiry(u64::MAX).expired_names,
         Vec::from_iter((4..7).map(format_log_name))
     );
+}
+
+#[test]
+fn the_last_complete_cut_outlasts_the_retention_but_pins_nothing_after_it() {
+    let mut driver = Driver::new();
+    driver.advance_first_chain(1..5, 0);
+    let mut replaced_parts = Vec::new();
+    for sequences in [5..9, 9..13] {
+        driver.advance_first_chain(sequences, 1);
+        let parts = [GroupId::Aggregator, CHAINS[0]].map(|group| driver.add_base(group));
+        replaced_parts.extend(parts.into_iter().take(2 - replaced_parts.len()));
+    }
+    driver.advance_first_chain(13..50, 1);
+    replaced_parts.extend((4..12).map(format_log_name));
+    assert_eq!(driver.plan_expiry(u64::MAX).expired_names, replaced_parts);
 }
 
 #[test]

@@ -50,7 +50,6 @@ fn an_unreachable_chain_freezes_neither_the_cut_nor_the_expiry() {
         let objects = cluster.object_store.lock_objects();
         Vec::from_iter(objects.keys().filter(|name| name.contains(part)).cloned())
     };
-    let first_bases = list_names(&cluster, "base/chain-0");
     assert!(
         matches!(run_and_get_cut(&mut cluster, 30), (..=2_000, missing) if missing == [ChainId(1)])
     );
@@ -58,7 +57,7 @@ fn an_unreachable_chain_freezes_neither_the_cut_nor_the_expiry() {
         (list_names(&cluster, "base/chain-1"), list_names(&cluster, "log/").len());
     run_and_get_cut(&mut cluster, 40);
     assert!(!last_bases.is_empty() && list_names(&cluster, "base/chain-1") == last_bases);
-    assert!(list_names(&cluster, "base/chain-0").iter().all(|name| !first_bases.contains(name)));
+    assert!(list_names(&cluster, "base/chain-0").len() <= 7, "it gets one every 4 to 8 s");
     assert!(list_names(&cluster, "log/").len() < log_count + 15);
 
     cluster.simulation.heal_network();
