@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::catalog::{ArchivedCut, Base, Catalog};
 use crate::format::{BASE_DIRECTORY, BasePart, PartName, decode_record, format_log_name};
-use crate::store::{ArchiveError, ArchiveStore, MAX_RECORD_BYTES, ignore_damage};
+use crate::store::{ArchiveError, ArchiveStore, LoadedCatalog, MAX_RECORD_BYTES};
 
 const MAX_CONCURRENT_BASES: usize = 16;
 /// A log object has about a second of the network's entries.
@@ -38,6 +38,8 @@ impl ChunkSink for Vec<BackupChunk> {
 pub struct ArchiveReader {
     store: ArchiveStore,
     catalog: Catalog,
+    /// It has been read, so a failure to read it again is one of the store.
+    catalog_object: Option<u64>,
     part_lengths: BTreeMap<String, u64>,
 }
 
@@ -76,9 +78,32 @@ impl ArchiveReader {
         network: NetworkId,
     ) -> Result<Self, ArchiveError> {
         let store = ArchiveStore::new(store, network);
-        let catalog = retry_read(|| store.load_catalog()).await?.catalog;
+        let load_twice = || async {
+            let loaded = store.load_catalog().await?;
+            let is_confirmed = loaded.is_intact || store.load_catalog().await? == loaded;
+            is_confirmed.then_some(loaded).ok_or(ArchiveError::Inconsistent)
+        };
+        let LoadedCatalog { catalog, catalog_object, next_object, .. } =
+            retry_read(load_twice).await?;
+        if catalog_object.is_none() && next_object > 0 {
+            store.read_log_header(next_object - 1).await?;
+        }
         let part_lengths = retry_read(|| store.list_objects(BASE_DIRECTORY)).await?;
-        Ok(Self { store, catalog, part_lengths })
+        Ok(Self { store, catalog, catalog_object, part_lengths })
+    }
+
+    /// Returns `None` for an object that is missing or damaged, or keeps failing while another can be read.
+    async fn read_object<T, F: Future<Output = Result<T, ArchiveError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<Option<T>, ArchiveError> {
+        if let Ok(value) = retry_read(&read).await {
+            return Ok(Some(value));
+        }
+        let check_store = || self.store.read_log_header(self.catalog_object.unwrap_or_default());
+        check_store().await?;
+        let value = read().await.ok();
+        check_store().await.map(|_| value)
     }
 
     /// Returns the cut that the archiver last recorded. Only a replay shows that it can be restored.
@@ -114,7 +139,7 @@ impl ArchiveReader {
             Some(start.max(std::mem::replace(next_number, end.max(*next_number)))..end)
         });
         let objects = stream::iter(numbers.flatten()).map(|number| async move {
-            (number, ignore_damage(retry_read(|| self.read_sections(number, bases)).await))
+            (number, self.read_object(|| self.read_sections(number, bases)).await)
         });
         let (mut objects, mut damaged_objects) =
             (objects.buffered(MAX_CONCURRENT_LOG_OBJECTS), Vec::new());
@@ -152,7 +177,7 @@ impl ArchiveReader {
         let mut editor = BackupEditor::default();
         for index in 0..base.part_count {
             let name = PartName { group, first_object: base.first_object, base_id: base.id, index };
-            let Some(part) = ignore_damage(retry_read(|| self.read_part(name)).await)? else {
+            let Some(part) = self.read_object(|| self.read_part(name)).await? else {
                 return Ok(Err(format!("{} is missing or damaged", name.format())));
             };
             for chunk in part.chunks {

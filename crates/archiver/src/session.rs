@@ -30,6 +30,7 @@ const OBJECT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const ATTEMPTS_PER_PROBE: u64 = 8;
 const MIN_SESSION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SESSION_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_DELETIONS: usize = 8;
@@ -162,12 +163,18 @@ impl Session {
         }
     }
 
-    /// Fails only if the store has other bytes under `name`, which can then never be written.
+    /// Fails if the store has other bytes under `name`, or keeps failing for that name alone.
     async fn write_until_stored(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut attempt_count = 0u64;
         loop {
+            attempt_count += 1;
+            let random = self.context.get_host().get_random_u64();
+            let is_store_healthy = attempt_count.is_multiple_of(ATTEMPTS_PER_PROBE)
+                && self.store.probe_store(random).await.is_ok();
             match self.store.write_object(name, bytes.clone()).await {
                 result @ (Ok(()) | Err(ArchiveError::Damaged(_))) => return result,
+                result @ Err(_) if is_store_healthy => return result,
                 Err(error) => self.board.set_write_error(Some(error.to_string())),
             }
             sleep(backoff.take_delay()).await;

@@ -22,6 +22,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request gets another second for each of these.
 const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A store may answer for a lost object with an error for ever. More of those are an outage.
+const MAX_UNREADABLE_OBJECTS: usize = 8;
 /// Bounds what a damaged length can make a reader download.
 pub(crate) const MAX_RECORD_BYTES: u64 = 256 << 20;
 
@@ -52,7 +54,9 @@ pub(crate) struct LoadedCatalog {
     /// Whether an intact object follows one that is missing or damaged.
     pub has_gap: bool,
     /// Whether it was read from the newest objects, none of which seemed missing or damaged.
-    is_intact: bool,
+    pub is_intact: bool,
+    /// The object with the whole catalog.
+    pub catalog_object: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -79,7 +83,7 @@ fn compute_timeout(byte_count: u64) -> Duration {
 }
 
 /// Turns the error of an object that is missing or damaged into `None`.
-pub(crate) fn ignore_damage<T>(result: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+fn ignore_damage<T>(result: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
     match result {
         Err(ArchiveError::Missing(_) | ArchiveError::Damaged(_)) => Ok(None),
         result => result.map(Some),
@@ -152,7 +156,7 @@ impl ArchiveStore {
     }
 
     /// Succeeds if the store returns and lists a new object.
-    async fn probe_store(&self, id: u64) -> Result<(), ArchiveError> {
+    pub async fn probe_store(&self, id: u64) -> Result<(), ArchiveError> {
         let name = format!("{PROBE_DIRECTORY}/{id:016x}");
         let probe = async {
             self.write_object(&name, name.clone().into()).await?;
@@ -169,11 +173,16 @@ impl ArchiveStore {
     pub async fn load_catalog(&self) -> Result<LoadedCatalog, ArchiveError> {
         let numbers = self.list_log_numbers().await?;
         let next_object = numbers.last().map_or(0, |number| number + 1);
-        let mut headers = Vec::new();
+        let (mut headers, mut failure_count) = (Vec::new(), 0);
         for &number in numbers.iter().rev() {
-            let Some((header, _)) = ignore_damage(self.read_log_header(number).await)? else {
-                continue;
+            let header = match ignore_damage(self.read_log_header(number).await) {
+                Err(ArchiveError::Unavailable { .. }) if failure_count < MAX_UNREADABLE_OBJECTS => {
+                    failure_count += 1;
+                    None
+                }
+                result => result?,
             };
+            let Some((header, _)) = header else { continue };
             headers.push((number, header.catalog));
             if !header.has_whole_catalog {
                 continue;
@@ -187,9 +196,71 @@ impl ArchiveStore {
                 // An object that could not be read may still have any group's last entries.
                 catalog.tails.values_mut().for_each(|tail| tail.end_object = next_object);
             }
-            return Ok(LoadedCatalog { catalog, next_object, has_gap, is_intact });
+            return Ok(LoadedCatalog {
+                catalog,
+                next_object,
+                has_gap,
+                is_intact,
+                catalog_object: Some(number),
+            });
         }
         let catalog = Catalog { first_object: next_object, ..Catalog::default() };
-        Ok(LoadedCatalog { catalog, next_object, has_gap: false, is_intact: false })
+        Ok(LoadedCatalog {
+            catalog,
+            next_object,
+            has_gap: false,
+            is_intact: false,
+            catalog_object: None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_runtime::BoxFuture;
+    use buttonwood_runtime::simulation::SimulatedObjectStore;
+
+    use super::*;
+    use crate::format::encode_record;
+
+    /// Fails each read of log object 1.
+    struct FailingStore(SimulatedObjectStore);
+
+    impl ObjectStore for FailingStore {
+        fn create_object(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
+            self.0.create_object(name, contents)
+        }
+
+        fn read_range(
+            &self,
+            name: &str,
+            range: Range<u64>,
+        ) -> BoxFuture<'static, io::Result<Bytes>> {
+            match name == format_log_name(1) {
+                true => Box::pin(std::future::ready(Err(ErrorKind::ConnectionReset.into()))),
+                false => self.0.read_range(name, range),
+            }
+        }
+
+        fn list_objects(
+            &self,
+            directory: &str,
+        ) -> BoxFuture<'static, io::Result<BTreeMap<String, u64>>> {
+            self.0.list_objects(directory)
+        }
+    }
+
+    #[tokio::test]
+    async fn an_object_that_fails_for_ever_is_a_gap_and_no_outage() {
+        let network = NetworkId([1; 32]);
+        let store = ArchiveStore::new(Arc::new(FailingStore(Default::default())), network);
+        for number in 0..3 {
+            let (catalog, sections) = Default::default();
+            let header =
+                LogHeader { network, number, has_whole_catalog: number == 0, catalog, sections };
+            _ = store.write_object(&format_log_name(number), encode_record(&header).into()).await;
+        }
+        let loaded = store.load_confirmed_catalog(7).await.unwrap();
+        assert_eq!((loaded.catalog_object, loaded.next_object, loaded.has_gap), (Some(0), 3, true));
     }
 }
