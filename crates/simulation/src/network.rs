@@ -29,7 +29,10 @@ fn build_archiver_store() -> ObjectStoreSpec {
     let [region, bucket, prefix, access_key_id, secret_access_key] =
         ["simulated"; 5].map(String::from);
     let location = S3Location { endpoint: "https://store.invalid".into(), region, bucket, prefix };
-    ObjectStoreSpec::for_archiver(location, S3Credential { access_key_id, secret_access_key })
+    ObjectStoreSpec::for_archiver(
+        location,
+        S3Credential { access_key_id, secret_access_key, session_token: None },
+    )
 }
 
 pub(crate) struct Network {

@@ -1,0 +1,51 @@
+# The log archive, and recoveries from what is left
+
+**Problem.** The loss of two disks of a group lost everything since the last backup: 213,234 exits in the drill of a backup that was a minute old. A recovery discarded what a surviving
+host held, and a chain that had lost its three replicas halted for good.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who copies | One stateless node that the leaders push to. An idle group sends nothing between its epochs. A silent one is suspected only when the aggregator has certified an epoch that has not arrived, so there are no pings. | A remote learner: a process for each group, and no cut. Following a follower: it applies up to 500 ms late. |
+| When a chain sends | As it applies each epoch | Batches of 250 ms, the first plan. A busy chain certifies several epochs in that time, so the archive would almost never reach the header of a lost chain. `batch_interval_ms` keeps the variant; its gain was not measured. |
+| How the archiver knows the cut | Each batch carries the machine's height, and the aggregator's carries every certified height. The archiver decodes no command. | Parsing proposals: it needs the heights at the base, and the aggregator's rules. |
+| Which cut a recovery takes | It replays every copy, compares header hashes, and ends the aggregator's log there. The recorded cut only drives alerts and expiry. | Trusting the record: heights repeat after an abandonment, and it says nothing about disks or backups. |
+| What a recovery writes | An ordinary backup in a new directory. `host restore` and `accept-loss` are unchanged, so the new commands can neither delete data nor sign anything. | Restoring hosts straight from the store: each host would choose a cut by itself. |
+| Bases | The existing backup stream, whole, in a slot of its own on the replica | Incremental parts: the tables are copied in either case, and grow nearly as fast as the id index that they would save. |
+| Ages | Counted in log objects | A clock: one jump would expire the archive. |
+| Purging | The archiver pins nothing. After a gap it takes a new base. | A bounded pin. It would help large chains after an outage of some minutes, but fills disks while the store is down. |
+| Exported epochs | Appended as entries of a new history, with a policy that accepts no token | The old history: a returning disk would have other commands under the same log ids. |
+
+## Measurements
+
+Release build of the first version, on three cores of a machine with a load average of 60 to 150, so only the CPU times compare. Two networks of 6 chains ran at once, each with 300 transfers/s
+for 30 s (`run --object-store`, scenario `peak` at scale 0.02), one without `archiver.toml`. An epoch had about ten items. The store's own CPU time is not counted.
+
+| Run | CPU seconds without | With | Of that, the archiver | Cost | p99 without | With |
+|---|---|---|---|---|---|---|
+| 1 | 27.82 | 28.02 | 0.39 | 0.7% | 600 ms | 580 ms |
+| 2 | 31.19 | 32.26 | 0.46 | 3.4% | 944 ms | 1,015 ms |
+| 3 | 33.28 | 34.25 | 0.45 | 2.9% | 872 ms | 891 ms |
+
+A first comparison, with a network that had no store at all, showed 4% and 10%. It was unfair: with a store the benchmark also reads old transfers and polls every replica, and the cores were saturated.
+
+`recovery-drill --disaster every-disk` with 15 chains at 750 transfers/s and SeaweedFS lost none of 13,074 acknowledged withdrawals, and every chain settled again 16 s after the kill.
+
+## What failed
+
+The simulation (`--archive`) failed 5 of its first 50 seeds, for two causes:
+
+- **Corrupt reads erased the catalog.** A failed read-back made the archiver load the catalog again. Every object looked damaged, so it started an empty one, and that write succeeded. Nothing was
+  deleted, but a recovery found no base. It now believes damage only if two loads agree and a probe passes before and after the second.
+- **The last complete cut expired.** While a lost chain lacked its last epoch, the aggregator's bases moved past it. I had taken that for the meaning of the retention, but it deleted the only cut with every chain.
+  Its bases and entries now stay.
+
+Two SeaweedFS servers with equal ports on one machine once left an object whose every read broke off. That stopped the archiver and the recovery for good, so an object that keeps failing while the store works now counts as damaged.
+
+## What stands in the way
+
+- **One process and one object.** It writes and reads back each second in turn, and holds 128 MiB. That bounds it near 100 MB/s by construction, and 200,000 transfers/s may need more. It was not measured there. The next step is several archivers, each with its own groups.
+- **A base is the whole local state.** A group with 100 GB gets one every two to five days, and its recovery replays that much log. Five minutes hold only for a young or quiet chain. It needs incremental tables.
+- **A lost chain's last epoch.** The certificate does not wait for the archive, so a power loss can leave the header out of reach. Zero loss needs the archiver's acknowledgement first.
+- **Recorded generations were not built.** The three detectors of a recovery remain.
