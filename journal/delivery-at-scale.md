@@ -75,7 +75,8 @@ The wrong guess was that a bundle is mostly its hashes. They fell from 2.6 to 1.
 that walk's mispredicted branches. The profile is otherwise flat, and mostly cache misses.
 
 A relayer that sends over 2,000 messages a second now pauses after each one to a destination. [A fixed pause](delivery.md#measurements) had saved nothing at a low rate, and a fifth of the chains' CPU at a high one.
-On paper the growth target gets a pause of 16 ms, and half of the messages. That is unmeasured: compare `buttonwood_relayer_sent_messages_total` with the delivered bundles.
+On paper the growth target gets a pause of 16 ms, and half of the messages. On 24 hosts at a quarter of that, the relayers sent 1.15 messages for each bundle,
+receipts included, so the pause saves little there. No run was without it.
 
 ## Restored guarantees
 
@@ -86,9 +87,23 @@ On paper the growth target gets a pause of 16 ms, and half of the messages. That
 | No repeated bundle is verified | The destination remembers what it has queued, and each source's last 16 credited ranges | A relayer is still left only after a window of repeats, because an honest one can repeat too |
 | Acknowledgements keep up with alternating exits (H125) | Each credited run pays for two gap reads, and a notice holds 16,384 ranges | They still fall behind above that rate, which is beyond the default quota |
 
+## On 24 hosts
+
+`growth` at a quarter of its rate, once with `f8a2e600` and once with `196de413`. The second build has many other changes, and the hosts' speeds differed, so this is no controlled comparison.
+
+| | Before | After |
+|---|---|---|
+| Unfinished transfers | A third | None |
+| Stage `delivery` into other chains than the busiest, mean | 641 ms | 53 ms |
+| Credits a second of the busiest destination, which was offered up to 60,000 | About 12,000 | About 40,000 |
+| Its bundles that were repeats | Not counted | 12 |
+
+That sequencer's host lost 46% of its CPU in the second run, and two fifths of its profile were fresh pages. The next entry was the executor's search of each unapplied epoch for each exit. It now searches
+once for each bundle, which is unmeasured.
+
 ## What stands in the way
 
-- **A destination's commits.** On the 24 hosts, the busiest one sealed 3.3 epochs of 3,100 credits a second, on 0.4 cores, because both followers were on slow hosts. An epoch holds at most 3,300 runs,
+- **240,000 credits a second into one chain is not reached.** In the first of those runs, the busiest one sealed 3.3 epochs of 3,100 credits a second, on 0.4 cores, because both followers were on slow hosts. An epoch holds at most 3,300 runs,
   and 8 are uncommitted at a time.
 - **Half of a bundle is the state transition,** which six replicas and two checkers repeat. A small epoch's block of history executes it a second time. The two position indexes take 1 to 1.5 µs
   on each replica, and appending them once an epoch needs a new stored form.

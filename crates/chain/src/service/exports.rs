@@ -26,7 +26,7 @@ const MAX_PAGE_EPOCHS: usize = 256;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 /// For a subscriber that is new or reads slowly: about what a gateway sends it in one message.
 const MAX_FIRST_PAGE_BYTES: usize = 512 << 10;
-/// A later page of transfers is longer if this many of its epochs would fill it. Otherwise a subscriber that
+/// A later page of transfers is longer if this many of its largest epoch would fill it. Otherwise a subscriber that
 /// has fallen behind a busy chain would never catch up.
 const LARGE_PAGE_EPOCHS: usize = 8;
 const MAX_LARGE_PAGE_BYTES: usize = 8 << 20;
@@ -171,6 +171,7 @@ impl Call<'_> {
         let read_epoch = |height| self.epochs.list_transfers(self.client, height, request.kind);
         let mut heights = self.list_page_heights(request.from_height);
         let (mut epochs, mut byte_count, mut proof_count) = (Vec::new(), 0, 0);
+        let mut is_large = false;
         let mut reads = FuturesOrdered::from_iter(heights.next().map(read_epoch));
         while let Some(epoch) = reads.try_next().await? {
             let witness_bytes = epoch.witness_bytes as usize;
@@ -180,7 +181,7 @@ impl Call<'_> {
             proof_count += usize::from(!epoch.certificate.inclusion.retirement_proof.is_empty());
             byte_count += epoch_bytes;
             epochs.push(epoch);
-            let is_large = is_continuation && epoch_bytes > MAX_PAGE_BYTES / LARGE_PAGE_EPOCHS;
+            is_large |= epoch_bytes > MAX_PAGE_BYTES / LARGE_PAGE_EPOCHS;
             let max_bytes = match (is_continuation, is_large) {
                 (false, _) => MAX_FIRST_PAGE_BYTES,
                 (true, false) => MAX_PAGE_BYTES,

@@ -109,17 +109,23 @@ impl Execution<'_> {
     fn select_exits(&mut self, job: &ClaimJob<VerifiedClaims>) -> Vec<Selection> {
         let (source, rules) = (job.bundle.source.chain, self.rules);
         let is_manual = matches!(job.origin, ClaimOrigin::Client(_));
-        let mut last_gap = None::<Gap>;
+        let (exits, mut last_gap) = (&job.bundle.exits, None::<Gap>);
+        // A new bundle overlaps no epoch, which one search of each shows for all of its exits.
+        let may_be_spent = exits.first().zip(exits.last()).is_some_and(|(first, last)| {
+            let span = ClaimedExit { range_start: first.range_start, ..*last };
+            self.executor.iterate_overlays().any(|overlay| overlay.overlaps_range(source, &span))
+        });
         let select_exit = |exit: &ClaimedExit| {
             last_gap.take_if(|gap| gap.end <= exit.position);
             let gap = last_gap.get_or_insert_with(|| self.view.find_gap(source, exit.position));
             if gap.start > exit.range_start {
                 return Selection::Spent(Height(0));
             }
-            if let Some(overlay) = self
-                .executor
-                .iterate_overlays()
-                .find(|overlay| overlay.overlaps_range(source, exit))
+            if may_be_spent
+                && let Some(overlay) = self
+                    .executor
+                    .iterate_overlays()
+                    .find(|overlay| overlay.overlaps_range(source, exit))
             {
                 return Selection::Spent(overlay.height);
             }
@@ -133,7 +139,7 @@ impl Execution<'_> {
             let reserved = self.reserve_holding(exit.payment.token, exit.payment.amount);
             reserved.map_or_else(Selection::Refused, |()| Selection::Credit)
         };
-        job.bundle.exits.iter().map(select_exit).collect()
+        exits.iter().map(select_exit).collect()
     }
 }
 
