@@ -87,6 +87,20 @@ receipts included, so the pause saves little there. No run was without it.
 | No repeated bundle is verified | The destination remembers what it has queued, and each source's last 16 credited ranges | A relayer is still left only after a window of repeats, because an honest one can repeat too |
 | Acknowledgements keep up with alternating exits (H125) | Each credited run pays for two gap reads, and a notice holds 16,384 ranges | They still fall behind above that rate, which is beyond the default quota |
 
+## Spam and floods
+
+Release builds, with 12 chains and 600 transfers a second for 25 s, but the full rates of spam and floods. The four cores were saturated and shared with compilers, and the data was on tmpfs.
+So these runs cannot show the limits, which are for 32 cores. Each passed every check of an answer, a balance and a deadline.
+
+| p99, s | `f8a2e600` | `196de413` |
+|---|---|---|
+| `peak` | 0.24 | 0.30 |
+| `spam` | 0.79 | 1.35 |
+| `aimed-spam` | 0.70 | 0.88 |
+| `floods`, to the flooded chain | 2.1 | **11.6**, and 8 to 26 in three runs beside a test |
+
+That regression was outside delivery. The credits were certified on time, and the subscription's polls waited 4 to 5 s behind the flood's claims on the gateway's one connection to the chain.
+
 ## On 24 hosts
 
 `growth` at a quarter of its rate, once with `f8a2e600` and once with `196de413`. The second build has many other changes, and the hosts' speeds differed, so this is no controlled comparison.
