@@ -24,6 +24,8 @@ const BYTES_PER_READ: usize = 4 << 10;
 const BYTE_COST: Duration = Duration::from_nanos(8);
 /// Listing the items of a block takes this many times less than executing it.
 const ITEM_COST_DIVISOR: u32 = 4;
+/// A larger epoch's items are read singly.
+const MAX_CACHEABLE_RECORD_BYTES: usize = 128 << 10;
 
 pub type LoadedEpoch = (Arc<Epoch>, Arc<Certificate>);
 
@@ -216,17 +218,50 @@ impl EpochSource {
         })
     }
 
+    /// Returns whether the items of all its epochs are final, local, and few enough to decode for one read.
+    pub fn has_cacheable_items(&self) -> bool {
+        match self {
+            Self::Archived(source) => {
+                source.certificate.is_some()
+                    && self.get_cold_archive().is_none()
+                    && self.get_record_bytes() <= MAX_CACHEABLE_RECORD_BYTES
+            }
+            Self::Staged { certificate, .. } => certificate.is_some(),
+            Self::Compacted { .. } => true,
+        }
+    }
+
     pub fn read_items<I: Copy, T>(
         self,
         items: &[(Height, I)],
         read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError>,
     ) -> Result<Vec<T>, ApiError> {
+        if let Self::Archived(source) = self {
+            let epoch = source.open()?;
+            return items.iter().map(|(_, item)| read(&epoch, *item)).collect();
+        }
         let first_height = self.get_first_height();
         let get_index = |height: Height| (height.0 - first_height.0) as usize;
-        let epochs = match self {
+        let epoch_count = items.iter().map(|(height, _)| get_index(*height) + 1).max();
+        let epochs = self.load_items(epoch_count.unwrap_or(0))?;
+        items.iter().map(|(height, item)| read(&epochs[get_index(*height)], *item)).collect()
+    }
+
+    /// Returns the items of its epochs. Of a block, it decodes the first `max_epoch_count`.
+    pub fn load_items(self, max_epoch_count: usize) -> Result<Vec<EpochItems>, ApiError> {
+        Ok(match self {
             Self::Archived(source) => {
                 let epoch = source.open()?;
-                return items.iter().map(|(_, item)| read(&epoch, *item)).collect();
+                let counts = epoch.count_items();
+                vec![EpochItems {
+                    timestamp_ms: epoch.get_timestamp_ms(),
+                    first_position: epoch.get_first_position(),
+                    is_over_quota: epoch.is_over_quota(),
+                    booked_at_ms: epoch.get_booking_time_ms(),
+                    exits: epoch.list_exits(0..counts.exit_count)?,
+                    credits: epoch.list_credits(0..counts.credit_count)?,
+                    operations: epoch.list_operations(0..counts.operation_count)?,
+                }]
             }
             Self::Staged { record, certificate, .. } => {
                 let EpochRecord { witness, operations } = decode_value(&record);
@@ -246,10 +281,8 @@ impl EpochSource {
             }
             Self::Compacted { archive, location } => {
                 let block = location.read_block(&archive).map_err(report_read_failure)?;
-                let epoch_count = items.iter().map(|(height, _)| get_index(*height) + 1).max();
-                block.into_items().take(epoch_count.unwrap_or(0)).collect()
+                block.into_items().take(max_epoch_count).collect()
             }
-        };
-        items.iter().map(|(height, item)| read(&epochs[get_index(*height)], *item)).collect()
+        })
     }
 }

@@ -11,17 +11,15 @@ use buttonwood_protocol::Height;
 use tokio::sync::{OnceCell, SetOnce};
 use tokio::time::Instant;
 
+use super::item_cache::ItemCache;
+use super::recent_epochs::RecentEpochs;
 use crate::EpochCache;
 use crate::state::LoadedEpoch;
 
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
-/// With less, a subscriber of a chain with 350,000 credits a second falls to the archive after 0.5 s.
-const MAX_RECENT_WITNESS_BYTES: usize = 64 << 20;
 /// About 13 MB with their logs.
 const MAX_CACHED_EXITS: usize = 64 << 10;
-/// Two slots of the fixed cadence, and a margin.
-const MAX_RECENT_AGE_MS: u64 = 25_000;
 /// Old epochs are dropped when none has been read for this long.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(3);
 
@@ -56,10 +54,11 @@ pub fn find_epoch(epochs: &[LoadedEpoch], height: Height) -> Option<&LoadedEpoch
 
 pub struct Caches {
     /// Apart from `old`, so that no request evicts the epochs that fresh receipts are made from.
-    recent: EpochCache<LoadedEpoch>,
+    recent: RecentEpochs<LoadedEpoch>,
     /// By their first height.
     old: EpochCache<LoadedEpochs>,
     old_read_at: Instant,
+    pub items: ItemCache,
     pub deliveries: EpochCache<CertifiedExits>,
     /// The loads that are under way. After a failover, thousands of retries need the same few
     /// epochs, more than a cache holds.
@@ -70,7 +69,8 @@ pub struct Caches {
 impl Caches {
     pub fn new() -> Self {
         Self {
-            recent: EpochCache::new(MAX_RECENT_WITNESS_BYTES, |(epoch, _)| epoch.witness.len()),
+            recent: RecentEpochs::new(Instant::now()),
+            items: ItemCache::new(),
             old: EpochCache::new(MAX_CACHED_WITNESS_BYTES, |epochs| {
                 epochs.iter().map(|(epoch, _)| epoch.witness.len()).sum()
             }),
@@ -82,10 +82,9 @@ impl Caches {
     }
 
     pub fn add_recent_epoch(&mut self, epoch: LoadedEpoch) {
-        let header = &epoch.1.header;
-        let min_timestamp_ms = header.timestamp_ms.saturating_sub(MAX_RECENT_AGE_MS);
-        self.recent.retain_epochs(|(_, cached)| cached.header.timestamp_ms >= min_timestamp_ms);
-        self.recent.insert_epoch(header.height, epoch);
+        let (height, witness_bytes) = (epoch.1.header.height, epoch.0.witness.len());
+        self.recent.add_epoch(height, epoch, witness_bytes, Instant::now());
+        self.items.clear_if_idle();
         let is_in_use = self.old_read_at.elapsed() < MAX_IDLE_TIME;
         self.old.retain_epochs(|_| is_in_use);
     }
@@ -96,11 +95,11 @@ impl Caches {
     }
 
     pub fn has_recent_epoch(&mut self, height: Height) -> bool {
-        self.recent.get_epoch(height).is_some()
+        self.recent.get_epoch(height, Instant::now()).is_some()
     }
 
     pub fn get_epoch(&mut self, height: Height) -> Option<LoadedEpoch> {
-        self.recent.get_epoch(height).or_else(|| {
+        self.recent.get_epoch(height, Instant::now()).cloned().or_else(|| {
             let epochs = self.old.find_epoch(|_, epochs| find_epoch(epochs, height).is_some())?;
             self.old_read_at = Instant::now();
             find_epoch(&epochs, height).cloned()

@@ -239,17 +239,59 @@ impl EpochStore {
     ) -> Result<Vec<T>, ApiError> {
         let mut outputs = Vec::with_capacity(items.len());
         while outputs.len() < items.len() {
-            let items = items[outputs.len()..].to_vec();
-            let groups = self.read_snapshot(client, MAX_READ_LOOKUPS, move |snapshot| {
-                group_items(snapshot, &items)
-            });
-            let reads = self.read_groups(client, groups.await?, read);
-            outputs.extend(try_join_all(reads).await?.into_iter().flatten());
+            let remaining = &items[outputs.len()..];
+            let remaining = &remaining[..remaining.len().min(MAX_READ_LOOKUPS)];
+            let cached = {
+                let cache = &mut self.caches.lock().items;
+                Vec::from_iter(remaining.iter().map(|(height, _)| cache.get_items(*height)))
+            };
+            let missing = remaining.iter().zip(&cached).filter(|(_, epoch)| epoch.is_none());
+            let missing = missing.map(|(item, _)| *item).collect();
+            let mut loaded = self.read_stored_items(client, missing, read).await?.into_iter();
+            for ((_, item), epoch) in remaining.iter().zip(cached) {
+                let output = epoch.map(|epoch| read(&*epoch, *item)).transpose()?;
+                let Some(output) = output.or_else(|| loaded.next()) else { break };
+                outputs.push(output);
+            }
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 break;
             }
         }
         Ok(outputs)
+    }
+
+    /// Returns the outputs of the first of `items`, at least one if there is any, and caches their epochs.
+    async fn read_stored_items<I: Copy + Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        client: ClientId,
+        items: Vec<(Height, I)>,
+        read: impl Fn(&dyn ItemReader, I) -> Result<T, ApiError> + Copy + Send + 'static,
+    ) -> Result<Vec<T>, ApiError> {
+        if items.is_empty() {
+            return Ok(Vec::new());
+        }
+        let lookup_count = MAX_READ_LOOKUPS.min(LOOKUPS_PER_EPOCH * items.len());
+        let groups =
+            self.read_snapshot(client, lookup_count, move |state| group_items(state, &items));
+        let read_group = |(source, items): ItemGroup<I>| async move {
+            if !source.has_cacheable_items() {
+                return self.read_groups(client, vec![(source, items)], read).remove(0).await;
+            }
+            let (first_height, cost) =
+                (source.get_first_height(), source.estimate_item_cost(usize::MAX));
+            let load = |source: EpochSource| source.load_items(usize::MAX);
+            let epochs = self.read_source(client, cost, source, load).await?;
+            let epochs = Vec::from_iter(epochs.into_iter().map(Arc::new));
+            let mut caches = self.caches.lock();
+            for (height, epoch) in (first_height.0..).zip(&epochs) {
+                caches.items.insert_items(Height(height), epoch.clone());
+            }
+            drop(caches);
+            let get_epoch = |height: Height| &*epochs[(height.0 - first_height.0) as usize];
+            items.iter().map(|(height, item)| read(get_epoch(*height), *item)).collect()
+        };
+        let reads = Vec::from_iter(groups.await?.into_iter().map(read_group));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
     /// Returns for each of `groups` the future that calls `read` on its items.

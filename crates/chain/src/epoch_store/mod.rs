@@ -8,9 +8,11 @@ mod credit_waits;
 mod entries;
 mod exit_history;
 mod history;
+mod item_cache;
 mod migration;
 mod operation_search;
 mod queue;
+mod recent_epochs;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -2,8 +2,8 @@
 //!
 //! Short and long reads have a lane each, so a look-up never waits for the rebuild of an epoch. Long
 //! reads for delivery have a third, so that no client delays a destination's catch-up. A
-//! lane runs one batch at a time: all reads together use three threads, and take the state's lock only
-//! to capture a snapshot.
+//! lane runs one batch at a time, and the short one several while the host has spare cores. Reads take the
+//! state's lock only to capture a snapshot.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,8 @@ use tokio::time::Instant;
 /// The most that a read in the short lane costs, and the cost at which a batch is full.
 const BATCH_COST: Duration = Duration::from_millis(1);
 const MAX_BATCH_COST: Duration = Duration::from_millis(100);
+/// The further batches that the short lane runs at once for a backlog, each on a spare core.
+const EXTRA_SHORT_BATCHES: usize = 5;
 /// In microseconds.
 const LANE_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 5_000_000, total_cost: 10_000_000, quantum: 200 };
@@ -44,6 +46,8 @@ struct Read<S> {
 struct Lane<S> {
     reads: Mutex<FairQueue<ClientId, Read<S>>>,
     has_reads: Notify,
+    /// Wakes an extra worker.
+    has_backlog: Notify,
 }
 
 pub struct ReadQueue<S> {
@@ -58,10 +62,14 @@ impl<S: Send + Sync + 'static> ReadQueue<S> {
         capture_snapshot: impl Fn() -> F + Clone + Send + 'static,
     ) -> Self {
         let mut workers = JoinSet::new();
-        let lanes = [(); 3].map(|()| {
+        let lanes = [EXTRA_SHORT_BATCHES, 0, 0].map(|extra_count| {
+            let (has_reads, has_backlog) = Default::default();
             let reads = Mutex::new(FairQueue::new(LANE_LIMITS));
-            let lane = Arc::new(Lane { reads, has_reads: Notify::new() });
-            workers.spawn(lane.clone().run_batches(host.clone(), capture_snapshot.clone()));
+            let lane = Arc::new(Lane { reads, has_reads, has_backlog });
+            for index in 0..=extra_count {
+                let (host, capture_snapshot) = (host.clone(), capture_snapshot.clone());
+                workers.spawn(lane.clone().run_batches(index > 0, host, capture_snapshot));
+            }
             lane
         });
         Self { lanes, _workers: workers }
@@ -118,18 +126,27 @@ impl<S: Send + Sync + 'static> ReadQueue<S> {
 impl<S: Send + Sync + 'static> Lane<S> {
     async fn run_batches<F: Future<Output = S>>(
         self: Arc<Self>,
+        is_extra: bool,
         host: Host,
         capture_snapshot: impl Fn() -> F,
     ) {
         let mut wait_time = Duration::ZERO;
         loop {
+            if is_extra {
+                self.has_backlog.notified().await;
+            }
             // A busy chain holds its lock for a whole epoch, and on a busy host each change of thread
             // waits for a CPU. The batch grows with the last wait, so that waiting takes at most half
             // of the lane's time.
             let batch = self.take_batch(wait_time.clamp(BATCH_COST, MAX_BATCH_COST));
             if batch.is_empty() {
-                self.has_reads.notified().await;
+                if !is_extra {
+                    self.has_reads.notified().await;
+                }
                 continue;
+            }
+            if !self.reads.lock().is_empty() && host.get_load().spare_cores >= 1.0 {
+                self.has_backlog.notify_one();
             }
             let (started_at, mut snapshot) = (Instant::now(), None);
             if batch.iter().any(|read| read.needs_snapshot) {

@@ -48,9 +48,11 @@ const MAX_VERIFIED_BYTES: usize = 6 << 20;
 const BYTES_PER_COST: usize = 350;
 /// A smaller chunk would gain little from batch verification.
 const MIN_CHUNK_COST: usize = 64;
-/// On a saturated host, an epoch of this size joins no block of history. That saves each replica a second
-/// execution. A smaller epoch would take much more space alone.
-const MIN_UNCOMPACTED_EPOCH_BYTES: usize = 8 << 10;
+/// An epoch of this size joins no block of history. That saves each replica a second execution, and a read of
+/// one item the execution of a block. A smaller epoch would take much more space alone.
+const MIN_UNCOMPACTED_EPOCH_BYTES: usize = 16 << 10;
+/// That size on a saturated host.
+const MIN_SATURATED_UNCOMPACTED_BYTES: usize = 8 << 10;
 
 /// Counts a core's chunks from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -327,8 +329,11 @@ impl Core {
         (self.is_seal_due, self.draft_bytes) = (false, 0);
         self.schedule.record_seal(now);
         let draft = executor.seal_draft(self.pipeline.get_certified_timestamp_ms(), now);
-        let skips_block = self.schedule.is_host_saturated()
-            && draft.content.byte_count >= MIN_UNCOMPACTED_EPOCH_BYTES;
+        let min_byte_count = match self.schedule.is_host_saturated() {
+            true => MIN_SATURATED_UNCOMPACTED_BYTES,
+            false => MIN_UNCOMPACTED_EPOCH_BYTES,
+        };
+        let skips_block = draft.content.byte_count >= min_byte_count;
         Some(Box::new(self.pipeline.add_epoch(draft, skips_block, now)))
     }
 }

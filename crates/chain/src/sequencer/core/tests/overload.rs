@@ -21,9 +21,9 @@ fn run_epochs(operation_counts: &[u64], epoch_interval_ms: u64) -> Driver {
 }
 
 #[test]
-fn only_an_overloaded_sequencer_has_all_replicas_archive_its_larger_epochs_alone() {
-    for (epoch_interval_ms, expected_heights) in [(100, vec![]), (200, vec![4, 6])] {
-        let mut driver = run_epochs(&[1, 1, 100, 1, 100, 1], epoch_interval_ms);
+fn all_replicas_archive_large_epochs_alone_and_medium_ones_of_an_overloaded_sequencer() {
+    for (epoch_interval_ms, expected_heights) in [(100, vec![6]), (200, vec![4, 6])] {
+        let mut driver = run_epochs(&[1, 1, 35, 1, 100, 1], epoch_interval_ms);
         assert!(driver.chain.list_rows() == driver.follower.list_rows());
         let view = driver.follower.store.get_view();
         let archived_heights = (1..=6).filter(|height| {
