@@ -85,9 +85,55 @@ Apart from these, no change's own gain was measured: a release build took 20 min
 - An epoch has at most 13,000 exits and as many credits, and a gateway splits a page between epochs, so a message fits gRPC's default of 4 MiB (F14). Splitting an epoch would break the released
   clients, which verify each as a whole. Larger epochs of earlier releases are still sent whole.
 
+## Tuning on real load
+
+The design above had never met a quiet machine. These are its corrections. A model ran them as in [the batching entry](batching-on-host-load.md#runs): one run each, without the final audits, and several at once on separate cores.
+
+| Before | Fault | Now |
+|---|---|---|
+| The intake held 750 ms for every client | A stream's refused rows came back behind newer ones, so some lost many times | A client with 64 items queued may fill 4 s. It delays others by one quantum a round, and late replies slow it down. Refusals in `highest-rate` fell from 700,000 to under 20. |
+| A gateway's credit grew by a quarter in each round trip, from as little as 64 items | On 24 hosts, 1,743 refusals of sequencers caused 420,674 of gateways, and a chain that had moved to a fast host drained for many seconds | The credit ends with the refusal's retry delay. Not measured alone. |
+| With spare CPU, the work limit allowed 1 s beyond the fastest recent epoch | A slow follower's erratic commits shrank it to its minimum, on a host that was a third idle | 3 s, and at least 2 MiB unless an epoch takes that long. Not measured alone. |
+| The pacer measured the rate of answers only at refusals | An overload's first refusals left at the mean rate since the gateway's start, or 250 a second, so some thousands of them were held for 10 s | Answers update the rate too. With the gate's 1 s this fits the p99 of 12.4 s in H122, which did not recur in my runs of the old build: 1.3 s. |
+| The request gate shed after 1 s | **A refusal costs about as much as a call,** about 200 µs with the SDK's move to another gateway | It sheds after 8 s, and the wait counts toward the request's timeout |
+| Polls were answered at once | A client of 0.3.0 polls more often for a slower transfer | A poll that has queued and finds no credit reads again after 800 ms |
+
+Pausing a stream was rejected by reasoning: it carries all chains' operations, so one slow chain would stop the others.
+
+### Small clients at twice the capacity
+
+39 chains and the gateways on 4 cores, and 3,000 clients on 4 others. The load is 10 s at the stated rate, which is about twice the capacity, and then 12 s at a quarter of it.
+
+| Clients | Variant | Settled a second, in each 4 s | Refusals | The backlog ends after | p99 |
+|---|---|---|---|---|---|
+| Waiting, 14,000/s | Shed after 3 s | 5,600, 4,900, 6,400, 4,700, 5,100 | 117,856 | 36 s | 29.2 s |
+| | That, and eight times the calls in a round of the gate | 4,400, 6,300, 2,600, 3,500, 6,000 | 169,319 | 36 s | 28.7 s |
+| | Those calls, 4 yields instead of 64, and 8 s | 4,400, 6,400, 5,600, 7,100, 4,400 | 47,990 | 32 s | 19.8 s |
+| | **Shed after 8 s** | 4,000, 5,900, 7,200, 11,400, 10,300 | **1,813** | 24 s | **10.1 s** |
+| Polling, 9,000/s | Shed after 3 s | 2,500, 1,900, 2,300, 3,400, 3,200 | 150,164 | 36 s | 29.3 s |
+| | And the second read | 2,300, 3,100, 2,900, 4,600, 4,300 | 115,358 | 28 s | 24.6 s |
+| | And 8 s, with the larger rounds and 4 yields | 2,200, 3,500, 3,700, 5,100, 4,500 | 14,825 | 28 s | 15.8 s |
+
+The build has 8 s and the second read with the old rounds. That combination was not run with polling clients. On a machine with 16 to 25% stolen, 1 s left 65,443 and 87,438 rows unfinished where 3 s left 19,761 and 32,214.
+
+### Streams at several times the capacity
+
+20 chains on 2 cores, gateways on 2 others, skewed traffic for 20 s, and 4 to 9% stolen. The capacity was about 25,000/s, since 30,000/s built a backlog.
+
+| Offered | Settled a second, from 4 to 20 s | Missed deadlines | Elections | The nodes' PSS |
+|---|---|---|---|---|
+| 30,000 | 22,200 to 26,200 | 0 | 0 | 1.8 GiB |
+| 45,000 | 22,300 to 27,000 | 0 | 0 | 2.5 GiB |
+| 80,000 | 15,500 to 25,300 | 0 | 0 | 2.6 GiB |
+| 160,000 | 19,200 to 26,800 | 0 | 2 | 2.9 GiB |
+
+So six times the capacity settles 93% of it on average, and three times 85%. The two elections were not traced.
+
 ## What stands in the way
 
-- None of the goals has been measured at full size, or on a quiet machine.
-- A poll or a retry for a transfer that is older than 16 epochs still loads a block of history, so a backlog's calls cost more than fresh ones.
-- A backlog of N calls that ignore the retry delay still causes N / 10 refusals a second. Refusals on a stream are not paced.
-- The memory above includes huge pages, to which one epoch of 4,096 items then moved a replica for good. That switch now needs 40,000 items in a second, which was not measured.
+- **An unbounded backlog of small clients still wins.** N waiting calls cause N / 18 refusals a second, each as costly as a call. With 60 chains on 6 cores and a gate of 3 s, 12 s at 24,000/s left 300,000 calls, and under 2,000 a second then
+  settled. The benchmark's clients never give up and have no retry budget. A gateway cannot stop reading instead, because the SDKs leave a connection whose ping takes 1.5 s.
+- **Quiet chains share the gateway's queue with an overloaded one** if the same clients call both, since the gate knows the client and not the chain. With 13,500/s to one chain on a machine with 15% stolen and a gate of 1 s, both had a median of 26 s.
+- A client waits up to 8 s at a saturated gateway before it tries another.
+- Polls of `GetTransferStatus`, which the TypeScript SDK of 0.3.0 makes, are not slowed. Refusals on a stream are not paced: at six times the capacity the gateways sent 25 million, with two thirds of a core.
+- The benchmark's history checker sees each row as a call of its own, so only the simulation checks the order within a shed, expired or merged call.

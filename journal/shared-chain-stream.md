@@ -62,3 +62,31 @@ Waiting gains a fifth at the gateway and 30% at the chains against polling, and 
 **What stands in the way.** The profile of a unary call is flat, in the release build of 0.3.0 as in this one: allocation is 11%, copies 4 to 7%, the kernel about 20%, and no other function reaches 2%.
 A call's futures at the gateway are 2 to 3 KiB each, so there is no large one left to shrink. Halving the cost needs a path for `Submit` that bypasses the RPC library's per-request boxes, header maps and message copies,
 and one thread for each connection, so that memory is freed where it was allocated. Neither is built. At the chain, boxing the nine largest rare calls shrinks every call's future, which was 8.7 KiB; that gain was not timed.
+
+## The cost of a unary call
+
+60 chains and the gateways on 6 cores of a quiet machine, and 4,000 clients that each send one waiting `Submit` for a transfer. One second in ten has twice the rate. A model made one run of 12 s each,
+without the final audits. The clients had 2 other cores in the first four rows, and 4 in the others.
+
+| Offered | Variant | p50; p99, ms | CPU for a transfer, µs: gateways; chains |
+|---|---|---|---|
+| 6,000/s | `f8a2e600` | 367; 1,333 | 320; 580 |
+| | Clients ping every 5 s instead of 250 ms | 314; 1,292 | 260; 580 |
+| | No request gate | 1,961; 3,385 | 310; 670 |
+| | Rare pings, no gate and one runtime | 719; 1,848 | 260; 610 |
+| | [The host's interval](batching-on-host-load.md#one-interval-for-the-host) | 240; 743 | 320; 400 |
+| | **And batches spaced by it** | 244; **720** | 310; 420 |
+| | And two single-threaded runtimes for clients, without the task that watches a response | 231; 744 | 280; 430 |
+| 12,000/s | The host's interval | 1,185; 6,551 | 300; 230 |
+| | **And batches spaced by it** | 743; **1,793** | 240; 215 |
+| | And those two runtimes | 893; 5,425 | 240; 230 |
+| 16,000/s | Three such variants | p99 of 12 to 20 s | |
+
+**The goal of 25,000/s at a p99 of 1 s is missed:** the rate at that p99 lies between 6,000 and 12,000/s, and the 6 cores are full at about 14,000/s. The goal leaves 240 µs for all nodes together, which the gateways alone take.
+JSON was run only on a machine with 31% stolen, where 7,000/s overloaded it.
+
+- **The floor** is one read and one write of a socket. The kernel's quarter of the gateway's profile is already about 60 µs, with the pings and the messages to chains.
+- At 500 calls a second, `strace` counted about 13 system calls for one: 4.8 `writev`, 3.9 `futex`, 2 `recvfrom`, 1.7 `epoll_wait` and 0.9 `write`. That includes pings and the benchmark's other calls, and tracing slowed the gateways.
+- The profile is flat: the kernel 26%, Tokio 13%, the allocator 12%, HTTP/2 10%, the gateway's own code 8% and copies 5%. Allocations were not counted. The largest function of the gateway's own was admission's ordered maps, with 3% in all, and those are hash maps now.
+- **Wrong guesses.** I blamed the gate's yields and the second runtime. Removing them saved nothing and lengthened the tail. A thread for each connection saved a tenth at 6,000/s and nothing at 12,000/s, where its pings timed out, so it was [dropped](../experiments/epoch-interval).
+- The SDKs' pings cost a sixth, since a waiting call keeps its connection pinging.

@@ -4,7 +4,8 @@
 //! much as is still free. One stalled chain thus fills half of a client's limit, and `n` of them
 //! leave about `1 / (n + 1)` of it free.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::ChainId;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -48,7 +50,7 @@ struct Usage {
     calls: Tally,
     admitted_count: u64,
     /// Indexed by `CallKind`. Holds only pairs that have items.
-    windows: BTreeMap<(ClientId, ChainId), [Option<Arc<Semaphore>>; 2]>,
+    windows: HashMap<(ClientId, ChainId), [Option<Arc<Semaphore>>; 2]>,
 }
 
 #[derive(Default)]
@@ -86,15 +88,15 @@ impl Tally {
 }
 
 /// Holds only nonzero counts.
-struct Counts<K>(BTreeMap<K, usize>);
+struct Counts<K>(HashMap<K, usize>);
 
 impl<K> Default for Counts<K> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self(HashMap::default())
     }
 }
 
-impl<K: Ord> Counts<K> {
+impl<K: Eq + Hash> Counts<K> {
     fn get(&self, key: K) -> usize {
         self.0.get(&key).copied().unwrap_or(0)
     }
@@ -104,10 +106,12 @@ impl<K: Ord> Counts<K> {
     }
 
     fn subtract(&mut self, key: K, count: usize) {
-        let held = self.0.get_mut(&key).expect("a permit's items are counted");
-        *held -= count;
-        if *held == 0 {
-            self.0.remove(&key);
+        let Entry::Occupied(mut held) = self.0.entry(key) else {
+            unreachable!("a permit's items are counted")
+        };
+        *held.get_mut() -= count;
+        if *held.get() == 0 {
+            held.remove();
         }
     }
 }

@@ -18,6 +18,8 @@ pub(crate) struct Deadlines {
     pub timeout: Instant,
     /// Leaves the response time to reach its client before the RPC deadline.
     response: Instant,
+    /// How long the request has waited for this server's CPU.
+    pub queue_time: Duration,
 }
 
 pub(crate) trait TimedRequest {
@@ -30,6 +32,7 @@ impl TimedRequest for proto::WithdrawRequest {}
 impl TimedRequest for proto::TransferRequest {}
 impl TimedRequest for proto::CreateTokenRequest {}
 impl TimedRequest for proto::MintTokenRequest {}
+impl TimedRequest for proto::IsClaimedRequest {}
 
 macro_rules! expose_timeouts {
     ($($request:ident),*) => {$(
@@ -53,7 +56,14 @@ impl Deadlines {
         Self {
             timeout: now + timeout.unwrap_or(CALL_TIMEOUT).min(max_timeout),
             response: now + response_time,
+            queue_time: Duration::ZERO,
         }
+    }
+
+    /// Counts both times from the request's arrival, `queue_time` before it was decoded.
+    pub fn add_queue_time(self, queue_time: Duration) -> Self {
+        let subtract = |time: Instant| time.checked_sub(queue_time).unwrap_or(time);
+        Self { timeout: subtract(self.timeout), response: subtract(self.response), queue_time }
     }
 
     /// Returns when to give up a read that starts now, and that the response needs.
@@ -65,6 +75,13 @@ impl Deadlines {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_the_queue_counts_toward_both_deadlines() {
+        let deadlines = Deadlines::new(None, Some(Duration::from_secs(20)));
+        let Deadlines { timeout, response, .. } = deadlines.add_queue_time(Duration::from_secs(8));
+        assert_eq!([timeout, response].map(|time| (time - Instant::now()).as_secs()), [7, 10]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn wait_and_last_read_end_before_the_rpc_deadline() {

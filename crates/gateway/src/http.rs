@@ -136,7 +136,7 @@ async fn call_rpc(
         let Ok(response) = rpc.oneshot(request).await;
         return Ok(response);
     }
-    let (head, mut incoming) = request.into_parts();
+    let (mut head, mut incoming) = request.into_parts();
     let body =
         timeout(REQUEST_BODY_TIMEOUT, read_body(&mut incoming, reservation, &mut charge)).await;
     if matches!(body, Ok(Err(_))) {
@@ -148,7 +148,8 @@ async fn call_rpc(
     })?;
     let body = body.inspect_err(count_refusal)?;
     let turn = server.clients.request_gate.admit_request(client.id, head.uri.path(), body.len());
-    turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
+    let queue_time = turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
+    head.extensions.insert(queue_time);
     let Ok(response) = rpc.oneshot(Request::from_parts(head, Full::new(body))).await;
     Ok(response)
 }

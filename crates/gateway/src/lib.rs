@@ -25,6 +25,7 @@ mod metrics;
 mod network;
 mod node_backend;
 mod packed_stream;
+mod polling;
 mod reads;
 mod receipts;
 mod remote_batch;

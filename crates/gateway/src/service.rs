@@ -13,7 +13,7 @@ use connectrpc::{
 };
 use futures::{StreamExt, TryStreamExt};
 
-use crate::clients::{Client, Reservation};
+use crate::clients::{Client, QueueTime, Reservation};
 use crate::deadlines::{Deadlines, TimedRequest};
 use crate::decoded_size;
 use crate::gateway::Gateway;
@@ -83,6 +83,11 @@ fn get_client(context: &RequestContext) -> &Client {
     context.extensions().get().expect("every request is tagged with its client")
 }
 
+fn compute_deadlines(timeout_ms: Option<u32>, context: &RequestContext) -> Deadlines {
+    let QueueTime(queue_time) = context.extensions().get().copied().unwrap_or_default();
+    Deadlines::new(timeout_ms, context.time_remaining()).add_queue_time(queue_time)
+}
+
 fn reserve_bytes(client: &Client, byte_count: usize) -> Result<Reservation, ConnectError> {
     let mut reservation = Reservation::new(&client.request_bytes);
     reservation.try_add_bytes(byte_count).map_err(|error| to_connect_error(error.into()))?;
@@ -100,7 +105,7 @@ macro_rules! forward_unary_calls {
         ) -> ServiceResult<proto::$response> {
             let (client, request) = (get_client(&context), request.to_owned_message());
             $(let _reservation = reserve_bytes(client, decoded_size::$measure(&request))?;)?
-            $(let $deadlines = Deadlines::new(request.get_timeout_ms(), context.time_remaining());)?
+            $(let $deadlines = compute_deadlines(request.get_timeout_ms(), &context);)?
             let response = self.0.$handler(client.id, request $(, $deadlines)?).await;
             response.map(Response::new).map_err(to_connect_error)
         }
@@ -154,7 +159,7 @@ impl proto::Buttonwood for ApiService {
         get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof;
         claim(ClaimRequest) -> ClaimResponse = claim;
         claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch, measure_claims;
-        is_claimed(IsClaimedRequest) -> IsClaimedResponse = is_claimed;
+        is_claimed(IsClaimedRequest) -> IsClaimedResponse = poll_claim(deadlines);
         get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
             = get_transfer_status;
         wait_for_settlement(WaitForSettlementRequest) -> WaitForSettlementResponse
@@ -215,7 +220,7 @@ impl proto::Buttonwood for ApiService {
         request: ServiceRequest<'_, proto::WaitForCreditsRequest>,
     ) -> ServiceResult<ServiceStream<proto::WaitForCreditsResponse>> {
         let (client, request) = (get_client(&context).id, request.to_owned_message());
-        let deadlines = Deadlines::new(request.timeout_ms, context.time_remaining());
+        let deadlines = compute_deadlines(request.timeout_ms, &context);
         let responses = self.0.clone().wait_for_credits(client, request, deadlines);
         Ok(Response::stream(responses.map_err(to_connect_error)?.map(Ok)))
     }

@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::refusal_pacer::RefusalPacer;
+pub(crate) use self::request_gate::QueueTime;
 use self::request_gate::RequestGate;
 use self::reservation::BytePool;
 pub(crate) use self::reservation::{ByteAccount, Reservation};
