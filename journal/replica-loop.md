@@ -53,7 +53,7 @@ The cause was that a source which was stopped with under an eighth of the allowa
 
 **The profile is flat.** In a leader no function has over 5% of its time, and no module of the product over 4%. The allocator has 10%, the kernel 24% and openraft itself 4%.
 
-| For an epoch of 1.4 exits and 3 reads, after the first row above | Polls | Allocations |
+| For an epoch of 1.4 exits and 3 reads, with `InlineChannel` but before inline handlers | Polls | Allocations |
 |---|---|---|
 | Leader: clients' calls and their connections | 29 | 99 |
 | Leader: shell, certifier and delivery, which share one task | 11 | 184 |
