@@ -57,3 +57,11 @@ cost of a row.
 | 1 µs a row at the gateway | Not shown | See above. The credit stream is also still decoded and encoded, which was 2% of the gateway. |
 | 50 µs a manual claim | About 125, on that machine | About 50 at the gateway: two tasks, a window and two timers for each claim, with large futures. About 65 at the chains: a call, a checkpoint's signature if that is not cached (about 10), and the nullifier set on three replicas. |
 | 2 µs a row in the generator | 16 to 19, with its reads and samplers | The SDK keeps a map entry, two channel messages and an encoding for each operation, and the history a record. The profile is flat, and mostly cache misses. |
+
+## Found afterwards
+
+| Found by | Defect | Fix |
+|---|---|---|
+| A run on 24 hosts, in which a few rows waited 21 s | The SDK took an operation from its queue and then waited for the spacing. If the connection failed then, that operation got no result until its timeout. | It waits first |
+| `floods`, whose p99 rose from 2 s to 8 to 16 s | A gateway freed a claim's slot after 250 ms, read or not. Only the limit of 8,192 calls on a client's connection had bounded what then queued before other clients' calls, and the stream has none. | A full window frees a slot once a later call to that chain has been answered |
+| The same run on 24 hosts, whose busiest sequencer spent 40% of its samples zeroing pages | mimalloc returns all free pages every second | Every 10 s. The gain was not measured. |

@@ -295,6 +295,10 @@ impl ChainStreams {
         Self { gateway, runtime: Handle::current(), routes: Mutex::default() }
     }
 
+    pub fn get_gateway(&self) -> Arc<Gateway> {
+        self.gateway.upgrade().expect("the gateway owns its streams")
+    }
+
     /// Sends `call`, which has been admitted, with the next batch of its `lane`.
     pub async fn call_chain(
         &self,
@@ -324,7 +328,7 @@ impl ChainStreams {
     /// Each batch is a task of its own, so that a slow reader never suspends it midway.
     fn queue_call(&self, key: RouteKey, call: QueuedCall) -> watch::Receiver<()> {
         let (byte_count, now) = (measure_encoding(&call.call), Instant::now());
-        let gateway = self.gateway.upgrade().expect("the gateway owns its streams");
+        let gateway = self.get_gateway();
         let host = gateway.backend.get_hub_context().map(|context| context.get_host());
         let epoch_interval = host.map_or(Duration::ZERO, |host| host.get_load().epoch_interval);
         let mut routes = self.routes.lock();

@@ -1,5 +1,6 @@
 //! The calls that get a claim proof, submit claims and look one up.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,14 @@ use buttonwood_api::field::{
 use buttonwood_api::limits::{MAX_CLAIM_PROOF_BYTES, MAX_REQUEST_CLAIMS};
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::chain::{ClientId, GetClaim, GetClaimProof, SubmitClaim};
+use buttonwood_messages::recovery::GetStartVersion;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
-use buttonwood_protocol::{ClaimBundle, ClaimReceipt, Position};
-use tokio::time::timeout;
+use buttonwood_protocol::{ChainId, ClaimBundle, ClaimReceipt, Position};
+use buttonwood_runtime::SharedFetch;
+use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{sleep, timeout};
 
 use crate::admission::{CallKind, Permit};
 use crate::gateway::{CallResult, Gateway, WINDOWED_CALL_TIMEOUT, refuse_reply};
@@ -24,9 +29,15 @@ const PROOF_BYTES_PER_ITEM: usize = 128;
 /// A proof that counts by its bytes holds its items this long unless the chain accepts it. A chain
 /// rejects one within milliseconds, so the limit in flight alone would not bound their rate.
 const FAILED_PROOF_HOLD_DURATION: Duration = Duration::from_secs(1);
-/// An unanswered claim leaves its window after this long, because at the fixed cadence it waits 10 s
-/// for its certificate. So a window passes at least 2,048 claims a second.
-const MAX_WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
+/// An unanswered claim keeps its slot in the window at least this long. At the fixed cadence it waits 10 s for
+/// its certificate, so it then leaves a full window as soon as its chain has read it.
+const WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// For each chain of the registry whose window has been full, a call whose reply shows that the chain has read
+/// the earlier ones. All clients' calls share one connection, so unread claims would delay every one of them.
+#[derive(Default)]
+pub(crate) struct ReadProbes(Mutex<BTreeMap<ChainId, Arc<SharedFetch<()>>>>);
 
 pub(crate) struct AdmittedClaim {
     bundle: ClaimBundle,
@@ -40,7 +51,7 @@ pub(crate) fn build_claim_failure(error: proto::Error) -> proto::ClaimResponse {
 }
 
 async fn hold_permits(_permits: impl Send, duration: Duration) {
-    tokio::time::sleep(duration).await;
+    sleep(duration).await;
 }
 
 fn parse_bundle(request: &proto::ClaimRequest) -> Result<ClaimBundle, ApiError> {
@@ -143,8 +154,8 @@ impl Gateway {
             let window = permit.wait_for_window(CallKind::Claim).await;
             // A task of its own, because the chain keeps working on a cancelled claim. The window
             // exists only while a permit does.
-            let hold_task =
-                tokio::spawn(hold_permits((permit.clone(), window), MAX_WINDOW_HOLD_DURATION));
+            let hold = self.streams.get_gateway().hold_window(permit.clone(), window);
+            let hold_task = tokio::spawn(timeout(WINDOWED_CALL_TIMEOUT, hold));
             let reply = self.call_admitted(permit, None, SubmitClaim { bundle }).await;
             hold_task.abort();
             reply
@@ -154,6 +165,25 @@ impl Gateway {
             let message = format!("chain {chain} did not answer this client's claims in time");
             ApiError::new(ErrorCode::Unavailable, message)
         })?
+    }
+
+    /// Keeps an unanswered claim's `slot` until the window is full and the chain has read the claim.
+    async fn hold_window(self: Arc<Self>, permit: Arc<Permit>, slot: OwnedSemaphorePermit) {
+        let Permit { client, chain, .. } = *permit;
+        sleep(WINDOW_HOLD_DURATION).await;
+        while slot.semaphore().available_permits() > 0 {
+            sleep(WINDOW_HOLD_DURATION).await;
+        }
+        if chain.0 < self.backend.get_registry().get_chain_count() {
+            let create_probes = || Arc::new(SharedFetch::new(MIN_PROBE_INTERVAL));
+            let probes =
+                self.read_probes.0.lock().entry(chain).or_insert_with(create_probes).clone();
+            // Boxed, because this rare path would otherwise enlarge every claim's task.
+            let probe = async {
+                drop(Box::pin(self.forward_call(client, chain, None, GetStartVersion)).await)
+            };
+            probes.run_fetch(probe).await;
+        }
     }
 
     pub async fn claim_batch(

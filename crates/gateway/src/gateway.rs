@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use crate::admission::{Admission, CallKind, Permit};
 use crate::chain_search::Searches;
 use crate::chain_streams::{ChainStreams, Lane};
+use crate::claims::ReadProbes;
 use crate::credit::Credits;
 use crate::hub::Hub;
 use crate::network::MIN_STATUS_INTERVAL;
@@ -41,6 +42,7 @@ pub(crate) struct Gateway {
     pub admission: Admission,
     pub streams: ChainStreams,
     pub credits: Credits,
+    pub read_probes: ReadProbes,
     pub chain_errors: LabeledCounter,
     pub polls: Mutex<Polls>,
     pub searches: Searches,
@@ -69,6 +71,7 @@ impl Gateway {
             admission,
             streams: ChainStreams::new(gateway.clone()),
             credits: Credits::default(),
+            read_probes: ReadProbes::default(),
             chain_errors: LabeledCounter::new("code", &["UNAVAILABLE"]),
             polls: Mutex::default(),
             searches: Searches::default(),

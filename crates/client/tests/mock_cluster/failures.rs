@@ -447,6 +447,7 @@ async fn unanswered_claims_of_a_client_reach_a_chain_one_window_at_a_time() {
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());
     let bundle = withdraw_once(&client, 0).await.unwrap().build_claim_bundle(0).unwrap();
     server.lock_state().stalled_chains.insert(bundle.destination);
+    server.lock_state().answers_probes = true;
     server.lock_state().requests.clear();
     let started_at = tokio::time::Instant::now();
     let flood = futures::future::join_all((0..CLAIM_COUNT).map(|_| client.claim(&bundle)));
@@ -460,6 +461,28 @@ async fn unanswered_claims_of_a_client_reach_a_chain_one_window_at_a_time() {
 }
 
 #[tokio::test]
+async fn a_chain_that_reads_no_call_gets_only_one_window_of_a_clients_claims() {
+    const WINDOW: usize = 512;
+    let server = MockServer::start().await;
+    let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+    let bundle = withdraw_once(&client, 0).await.unwrap().build_claim_bundle(0).unwrap();
+    server.lock_state().stalled_chains.insert(bundle.destination);
+    server.lock_state().requests.clear();
+    let flood = futures::future::join_all((0..2 * WINDOW).map(|_| client.claim(&bundle)));
+    let wait = async {
+        server.wait_for_requests(WINDOW + 1).await;
+        tokio::time::sleep(Duration::from_millis(600)).await;
+    };
+    tokio::select! {
+        biased;
+        _ = flood => unreachable!("the chain is stalled"),
+        () = wait => {}
+    }
+    let is_claim = |request: &&ChainRequest| matches!(request, ChainRequest::SubmitClaim(_));
+    assert_eq!(server.lock_state().requests.iter().filter(is_claim).count(), WINDOW);
+}
+
+#[tokio::test]
 async fn cancelled_claims_keep_their_slots_in_the_window() {
     const WINDOW: usize = 512;
     const WINDOW_HOLD_DURATION: Duration = Duration::from_millis(250);
@@ -467,6 +490,7 @@ async fn cancelled_claims_keep_their_slots_in_the_window() {
     let client = server.connect().await.with_retry_policy(RetryPolicy::none());
     let bundle = withdraw_once(&client, 0).await.unwrap().build_claim_bundle(0).unwrap();
     server.lock_state().stalled_chains.insert(bundle.destination);
+    server.lock_state().answers_probes = true;
     server.lock_state().requests.clear();
     let started_at = tokio::time::Instant::now();
     for round in 1..=4 {

@@ -34,6 +34,8 @@ pub struct ServerState {
     pub wait_replies: VecDeque<Reply>,
     /// Calls to these chains never return.
     pub stalled_chains: BTreeSet<ChainId>,
+    /// Makes a stalled chain show that it reads its calls. `requests` then omits those probes.
+    pub answers_probes: bool,
     /// Until the next fetch, the server knows this registry instead of the latest.
     pub stale_registry: Option<Arc<Registry>>,
     pub is_aggregator_down: bool,
@@ -87,6 +89,11 @@ impl Backend for MockBackend {
             }));
         }
         Box::pin(async move {
+            if let ChainRequest::GetStartVersion(_) = call.request
+                && self.state.lock().unwrap().answers_probes
+            {
+                return self.chains.lock().unwrap().answer_call(chain, call.request);
+            }
             self.state.lock().unwrap().requests.push(call.request.clone());
             if self.state.lock().unwrap().stalled_chains.contains(&chain) {
                 std::future::pending::<()>().await;

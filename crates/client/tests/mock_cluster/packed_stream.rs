@@ -83,3 +83,30 @@ async fn interleaved_streams_of_one_address_get_their_own_receipts() {
     }
     assert_eq!(list_call_sizes(&server).iter().sum::<usize>(), operations.len());
 }
+
+#[tokio::test]
+async fn operation_that_waits_for_its_message_fails_with_its_connection() {
+    let server = MockServer::start().await;
+    let policy = RetryPolicy { attempt_timeout: Duration::from_secs(600), ..RetryPolicy::none() };
+    let client = server.connect().await.with_retry_policy(policy);
+    let mut operations = sign_withdrawals(&client, 3).await;
+    // A slow receipt gives the stream its longest spacing.
+    server.rewrite_next_reply(|reply| {
+        std::thread::sleep(Duration::from_millis(700));
+        reply
+    });
+    client.submit(operations.remove(0)).await.unwrap();
+    server.lock_state().stalled_chains.insert(ChainId(0));
+    let mut submitter = client.open_submitter();
+    for operation in operations {
+        submitter.send_operation((), operation).await;
+        tokio::task::yield_now().await;
+    }
+    drop(server);
+    while submitter.count_pending() > 0 {
+        let answer = tokio::time::timeout(Duration::from_secs(30), submitter.receive_answer());
+        let answer = answer.await.expect("the operation was lost");
+        let (.., result) = submitter.verify_answer(answer).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    }
+}
