@@ -25,6 +25,11 @@ The first version signed and sent every committed epoch at once. After a rotatio
 The second is valid by itself, so a checker submitted it, the aggregator held it, and then recorded it as an **equivocation of an honest chain**. Before, a header left only after all its ancestors were attested.
 `a_delayed_submission_of_an_abandoned_header_is_no_equivocation` caught it. Excusing every header with another parent was rejected, because it weakens the evidence against liars. Such an epoch now waits for its ancestors' certificates.
 
+## Another mistake
+
+A checker's late answer first counted as a cut-off checker whatever its link was doing. But the aggregator's answers share that link with the witnesses, so slow links sent large witnesses to further checkers:
+4.0 MB for 1.3 MB of witnesses, which `a_witness_in_transit_to_slow_checkers_is_duplicated_at_most_once` caught on one schedule. The delay now grows with the witness, and lasts while another is in transit: 2.4 MB.
+
 ## Costs
 
 - A checker that is cut off from all of the aggregator delays an epoch by about 0.5 s, once in 15 s, where an epoch without claims did not notice it.
@@ -34,3 +39,16 @@ The second is valid by itself, so a checker submitted it, the aggregator held it
 ## Measurements
 
 In the simulation, with 5 chains under load and 8 checkers, the aggregator's leader lost its power and no witness was checked twice, in three seeds. A pause of the whole aggregator for 3 s repeated 11 checks.
+
+On 24 hosts with 4,000 chains, certification took a mean of 58 ms at the source and 90 at the destination, and no deadline was missed. That build had other changes too.
+
+`aggregator_rate --chain-count 10000 --step-duration-s 3`, one run: three release replicas and an unoptimized driver shared four cores of a machine that was busy compiling. The driver has 12 of the checkers' submitters.
+
+| Headers/s | p50; p99, ms | Cores: the leader; each follower |
+|---|---|---|
+| 10,000 | 30; 111 | 1.07; 0.2 |
+| 20,000 | 51; 106 | 1.22; 0.3 |
+| 30,000 | 126; 510 | 1.45; 0.3 |
+
+The goal of 40,000 was not reached on those four cores, which the driver filled. Each further header costs the leader about 20 µs, so most of its first core goes to messages and wake-ups: at 10,000 headers a second, a batch has about one header.
+Spacing the batches by the checkpoints' interval, which is 20 ms here, is the next thing to try.

@@ -23,3 +23,8 @@ those gateways pass it on in batches. The budget is what makes it necessary: wit
 | Order announcements by Raft term | No. A wrong hint costs one redirect, and a member can misdirect only its own chain. |
 | A restarted gateway fetches the table | No. It starts at each chain's preferred replica, whose redirect is free of the budget. |
 | Keep a connection while the peer's kernel acknowledges its bytes | Not built. It tells a slow process from a dead link better than any timeout, but a proxy acknowledges too. |
+
+## Measurements
+
+The benchmark with 4,000 chains on 24 hosts opened 166,000 connections in 53 s, against 513,000 in 70 s before, and settled every transfer. That is one run each, and the builds differ in other ways too, so no single change has a figure.
+Most of the rest are first uses: 12 gateways to 4,000 sequencers, and the followers of late ones.

@@ -29,7 +29,7 @@ now asks for the checkpoint alone. A flush already wrote only the changed chains
 ## Routes
 
 Sequencers do not announce themselves to gateways. A gateway starts its first search at the chain's preferred replica, and remembers the last sequencer after it has dropped the connections.
-An announcement would save one redirect on the first call after a handover, and cost a handshake for each gateway and election, just when a lost zone needs the CPU.
+An announcement would save one redirect on the first call after a handover, and cost a handshake for each gateway and election, just when a lost zone needs the CPU. [Later](pushed-routes.md), delivery's connection became the announcement.
 
 ## Idle networks
 
@@ -57,7 +57,9 @@ An announcement would save one redirect on the first call after a handover, and 
 | Registry in each replica | 48 bytes a chain and 100 a token: 5.9 MB, or 710 GB in all. An admitted chain adds its entry, about 150 bytes, which every change writes to `learned.bin` again. | Records on demand, with a proof; a snapshot of the registry |
 | A replica's start | It reads 14 MB of genesis and 17 MB of records | Files for each chain |
 | Idle epochs | 13,000 headers a second, a third of the aggregator's measured rate, and 0.9 TB a day | Dormant chains seal none |
-| Connections at the aggregator's leader, each relayer and each gateway | 40,000 or more | Checkers that submit; one relayer for each host |
+| Connections at each relayer and each gateway | 40,000 or more. The aggregator has [one for each checker](checker-submits.md), of 540 by default, and 40,000 handshakes when the network starts. | One relayer for each host; gateways that each serve some chains |
+| Process ids | 246,000 | 4,000 chains on a machine, or a higher `kernel.pid_max` |
+| A checker's polls of the checkpoints | 27,000 replies a second for 540 checkers | Pools that are sized by traffic |
 | Pulls of the membership | 2,000 handshakes a second at the aggregator | Followers ask their leader |
 | `GetNetworkInfo`; the status | 20 MB and 18 MB, above gRPC's default of 4 MiB from about 8,000 chains | Pages, and a genesis with a Merkle root |
 | Rotating the operator's key | Four passes over 120,000 nodes; a replica verifies the records of 540 checkers | Smaller pools; leaders pass it on |

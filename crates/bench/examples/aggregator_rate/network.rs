@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use buttonwood_checker::HeaderSubmitter;
+use buttonwood_deployment::layout::SIGNING_KEY_FILE;
 use buttonwood_deployment::{
     ChainSpec, ClusterOptions, LocalCluster, LoopbackPorts, NetworkSpec, PortRange,
-    generate_network, list_replicas,
+    generate_network, list_replicas, read_key_file,
 };
 use buttonwood_messages::aggregator::AttestedHeader;
 use buttonwood_protocol::{
@@ -56,23 +57,21 @@ impl Network {
         let start_submitter =
             |_| Arc::new(HeaderSubmitter::start(create_client_context(&checker).aggregator));
         let submitters = Vec::from_iter((0..submitter_count).map(start_submitter));
-        let runtime = Handle::current();
-        let load_chain = |index| {
+        let (runtime, deployment) = (Handle::current(), self.cluster.get_deployment());
+        let connect_chain = |node| {
             let _guard = runtime.enter();
+            anyhow::Ok(create_client_context(&deployment.load_node(node)?).aggregator)
+        };
+        let load_chain = |index| {
             let node = NodeId::Replica { group: GroupId::Chain(ChainId(index)), index: 0 };
-            let mut node = self.cluster.get_deployment().load_node(node)?;
-            // Each endpoint keeps a copy of the records, so it gets only those that it needs.
-            let own_id = node.config.node;
-            node.records.retain(|signed| {
-                signed.record.node == own_id || signed.record.node.get_chain().is_none()
-            });
+            let key_path = deployment.get_config_path(node).with_file_name(SIGNING_KEY_FILE);
             Ok(Chain {
                 route: match (index as usize).checked_rem(submitter_count) {
                     Some(index) => Route::Checker(submitters[index].clone()),
-                    None => Route::Direct(create_client_context(&node).aggregator),
+                    None => Route::Direct(connect_chain(node)?),
                 },
-                latest_header: node.genesis.chains[index as usize].first_header.clone(),
-                key: node.signing_keys.remove(0),
+                latest_header: deployment.get_genesis().chains[index as usize].first_header.clone(),
+                key: read_key_file(&key_path)?,
             })
         };
         (0..self.registry.get_chain_count()).into_par_iter().map(load_chain).collect()
