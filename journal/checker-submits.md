@@ -50,5 +50,6 @@ On 24 hosts with 4,000 chains, certification took a mean of 58 ms at the source 
 | 20,000 | 51; 106 | 1.22; 0.3 |
 | 30,000 | 126; 510 | 1.45; 0.3 |
 
-The goal of 40,000 was not reached on those four cores, which the driver filled. Each further header costs the leader about 20 µs, so most of its first core goes to messages and wake-ups: at 10,000 headers a second, a batch has about one header.
+A second run with steps of 8 s, partly under `perf`, held only 10,000 (p99 155 ms, 0.76 cores), and had a p99 of 845 ms at 20,000. So the goal of 40,000 was not reached on those four cores.
+The leader's profile is flat: the allocator has about 12%, signatures 10%, context switches 8%, copies 5% and SHA-256 4%. By count, a batch has about one header at 10,000 a second, so the aggregator has fewer connections but hardly fewer messages than headers.
 Spacing the batches by the checkpoints' interval, which is 20 ms here, is the next thing to try.
