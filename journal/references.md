@@ -17,7 +17,7 @@ Only the chosen ones were built. The other figures are counted from the types.
 | In memory | Inline, with a length | Chosen. `Payment` grows from 96 to 160 bytes and `Exit` from 128 to 192, and both stay `Copy`. |
 | | Behind an `Arc` | Rejected. It keeps the sizes, but each vector of exits would need a loop to be cloned and dropped, and each reference an allocation on every node. |
 | Contents | Any bytes | Rejected. Each API field, page, terminal and XML file would need a second form for them. |
-| | UTF-8 without control characters | Chosen, and checked by the decoder, so not even a lying chain can send other bytes. Bidirectional marks are valid text, so the command line escapes them. |
+| | UTF-8 without control characters | Chosen, and checked by the decoder, so not even a lying chain can send other bytes. U+2028 and U+2029 were valid at first: Python's `splitlines` ends a line at them, so any sender could break a reader of `stream --json`. Bidirectional marks are valid text, so the command line escapes them. |
 | Witness version | 2 for every witness of an upgraded chain | Rejected. Every stored form would need the registry to regenerate a witness. |
 | | 2 exactly if it holds a reference | Chosen. It follows from the contents, so an epoch has one witness. |
 | A new network | An `UpgradeChains` entry after the genesis | Rejected. Its first epochs would refuse references, and each admitted chain would need another entry. |

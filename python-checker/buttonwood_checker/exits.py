@@ -11,7 +11,7 @@ from .hashing import Tag, hash_leaf
 MAX_REFERENCE_BYTES = 64
 _MANUAL_FLAG = 1
 _REFERENCE_FLAG = 4
-_NON_TEXT_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ufffe\uffff]")
+_NON_TEXT_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\u2028\u2029\ufffe\uffff]")
 
 
 def read_reference(reader: Reader) -> str:

@@ -8,8 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 
 use crate::limits::MAX_REFERENCE_BYTES;
 
-/// 1 to [`MAX_REFERENCE_BYTES`] bytes of UTF-8, without control characters, U+FFFE and U+FFFF. So it
-/// fits a protobuf string, an XML text node and one line of a terminal. It is public and permanent.
+/// JSON leaves the first two unescaped, and many readers end a line at them. XML has no form for the others.
+const NON_TEXT_CHARACTERS: [char; 4] = ['\u{2028}', '\u{2029}', '\u{fffe}', '\u{ffff}'];
+
+/// 1 to [`MAX_REFERENCE_BYTES`] bytes of UTF-8, without control characters and `NON_TEXT_CHARACTERS`. So
+/// it fits a protobuf string, an XML text node and one line of any output. It is public and permanent.
 ///
 /// It is stored inline, which keeps a payment `Copy`. See `journal/references.md`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,8 +39,7 @@ impl Reference {
         // Without an early exit, the loop is vectorized.
         if !text.iter().fold(true, |is_ascii, byte| is_ascii & (b' '..=b'~').contains(byte)) {
             let mut characters = str::from_utf8(text).or(Err(ReferenceError::Encoding))?.chars();
-            let invalid =
-                characters.find(|it| it.is_control() || matches!(it, '\u{fffe}' | '\u{ffff}'));
+            let invalid = characters.find(|it| it.is_control() || NON_TEXT_CHARACTERS.contains(it));
             invalid.map_or(Ok(()), |character| Err(ReferenceError::Character(character)))?;
         }
         let mut bytes = [0; MAX_REFERENCE_BYTES];

@@ -31,7 +31,7 @@ fn a_reference_follows_the_flags_and_only_text_decodes() {
     assert_eq!(decode_ending(&[5, 1, b' ']).unwrap().claim_mode, ClaimMode::Manual);
     assert!(decode_ending(&[&[4, 64][..], &[b'x'; 64]].concat()).is_ok());
     let too_long = [&[4, 65][..], &[b'x'; 65]].concat();
-    let invalid: [&[u8]; 9] = [
+    let invalid: [&[u8]; 11] = [
         &[4],
         &[4, 0],
         &too_long,
@@ -39,6 +39,8 @@ fn a_reference_follows_the_flags_and_only_text_decodes() {
         &[4, 1, b'\n'],
         &[4, 1, 0x7f],
         &[4, 2, 0xc2, 0x9b],
+        &[4, 3, 0xe2, 0x80, 0xa8],
+        &[4, 3, 0xe2, 0x80, 0xa9],
         &[4, 3, 0xef, 0xbf, 0xbf],
         &[0, 1, b'x'],
     ];

@@ -70,7 +70,8 @@ test("a receipt is for no operation with another reference", async () => {
 });
 
 test("an invalid reference is never signed", async () => {
-  for (const reference of ["", "é".repeat(33), "a\n", "\u009b", "\ud800", "\uffff", 7, null]) {
+  const nonText = ["a\n", "\u009b", "\u2028", "\u2029", "\ud800", "\uffff"];
+  for (const reference of ["", "é".repeat(33), ...nonText, 7, null]) {
     for (const chain of [0, 1]) {
       const action = buildPayment(alice.address, chain, reference as string);
       await assert.rejects(client.signAction(alice, 0, action), { code: "INVALID_ARGUMENT" });

@@ -8,7 +8,7 @@ const MAX_REFERENCE_BYTES = 64;
 const MANUAL_FLAG = 1;
 const REFERENCE_FLAG = 4;
 /** An unpaired surrogate has no UTF-8 form. */
-const NON_TEXT_PATTERN = /[\p{Cc}\p{Cs}\ufffe\uffff]/u;
+const NON_TEXT_PATTERN = /[\p{Cc}\p{Cs}\u2028\u2029\ufffe\uffff]/u;
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
@@ -16,7 +16,7 @@ const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 function checkReference(text: string, byteCount: number): string {
   const isValid = byteCount >= 1 && byteCount <= MAX_REFERENCE_BYTES;
   if (typeof text === "string" && isValid && !NON_TEXT_PATTERN.test(text)) return text;
-  const reason = `reference is not 1 to ${MAX_REFERENCE_BYTES} bytes of UTF-8 without control characters`;
+  const reason = `reference is not 1 to ${MAX_REFERENCE_BYTES} bytes of UTF-8 without control characters or line breaks`;
   throw new ButtonwoodError("INVALID_ARGUMENT", reason);
 }
 
