@@ -23,6 +23,8 @@ One record for each name holds the digest of the rows, the hash of the invoices,
 | One name pays the same rows, unless it repeats the latest | A second record, keyed by the digest, names the latest payout. It changes in the operation that sets the part size. |
 | A payout on markers and one on records exclude each other | The two operations of a start use the transfer ids of the first name marker and the first digest marker. Rows without references also have the same ids in both forms. |
 
+A tester ran a paid file again with `--ignore-column reference` under a new name, and its rows counted as new. Such a pair now needs `--repeat-of`, in either order.
+
 A row that was signed on markers has no guard. So on a chain that once had version 1, no payout starts on records for 6 minutes after the aggregator's key changes.
 
 ## Options

@@ -92,7 +92,12 @@ pub fn parse_reference_cell(
     cells: &StringRecord,
     column: Option<usize>,
 ) -> Result<Option<Reference>, ApiError> {
-    Reference::parse_optional(get_cell(cells, column).trim()).map_err(refuse_input)
+    let text = get_cell(cells, column).trim();
+    // The reader puts it in place of the bytes that it cannot decode.
+    if text.contains(char::REPLACEMENT_CHARACTER) {
+        return Err(refuse_input("the reference is not UTF-8; save the file as UTF-8"));
+    }
+    Reference::parse_optional(text).map_err(refuse_input)
 }
 
 /// Only the whole sequence of [`RESULT_COLUMNS`] counts, because `Paid by` alone may name the payer.

@@ -659,6 +659,11 @@ async fn a_payout_sends_its_references_and_adds_only_its_payments_to_the_history
     let references = ["=1+1", " é 2 ", ""];
     let report = run_payout("Reference", ["a\tb", &"x".repeat(65), ""], "june");
     report.expect_error(2, "INVALID_FILE", "2 errors");
+    let header = format!("{HEADER},reference\n1,{bob},USD,1,");
+    write_file(&network, "latin.csv", [header.as_bytes(), b"M\xfcller"].concat());
+    let outcome = network.run(&format!("{PAYOUT} latin.csv"));
+    let report = outcome.expect_error(2, "INVALID_FILE", "1 errors");
+    assert!(report.to_string().contains("not UTF-8"), "{report}");
     let outcome = run_payout("Reference", references, "june --reference-column memo");
     outcome.expect_error(2, "INVALID_FILE", "is missing");
     assert_eq!(get_counts(&run_payout("Reference", references, "june").expect_json()), [3, 0, 0]);

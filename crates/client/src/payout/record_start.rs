@@ -71,8 +71,10 @@ impl Payout {
         let latest_key = RecordKey(derive_id("latest-name-key", plan.digest));
         let id_key = RecordKey(derive_id("guard-id-key", guard_id));
         let predecessor_key = derive_name_key(predecessor.unwrap_or(&plan.name));
-        let keys = [derive_name_key(&plan.name), latest_key, id_key, predecessor_key];
-        let [record, latest, id_owner, predecessor_record] = self.fetch_records(keys).await?;
+        let base_key = RecordKey(derive_id("latest-name-key", plan.base_digest));
+        let keys = [derive_name_key(&plan.name), latest_key, id_key, predecessor_key, base_key];
+        let [record, latest, id_owner, predecessor_record, base_latest] =
+            self.fetch_records(keys).await?;
         let record =
             self.check_name_record(record.as_ref().map(NameRecord::parse_record).transpose()?)?;
         let mut position = PositionPlan {
@@ -88,7 +90,10 @@ impl Payout {
             position.guard_lists = self.check_record_predecessor(name, predecessor_record).await?;
         }
         let build_name_label = |name: &PayoutName| build_label(derive_name_key(name).0);
+        // Rows with and without references may be one file, run with and without its column.
+        let has_variant = base_latest.is_some() || id_owner.is_some() && !plan.has_references();
         if latest.is_some() && latest != predecessor.map(build_name_label)
+            || predecessor.is_none() && has_variant
             || is_id_used && id_owner.is_none()
         {
             return Err(PayoutError::RepeatedRows);

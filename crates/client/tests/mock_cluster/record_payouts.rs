@@ -277,3 +277,17 @@ async fn only_the_latest_payout_of_the_same_rows_can_be_repeated() {
     let exits = server.lock_chains().list_exits(SOURCE);
     assert_eq!(BTreeSet::from_iter(exits.iter().flat_map(|exit| exit.payment.reference)).len(), 9);
 }
+
+#[tokio::test]
+async fn rows_with_and_without_references_are_paid_again_only_as_a_repeat() {
+    for [first_prefix, second_prefix] in [["A-", ""], ["", "A-"]] {
+        let server = start_upgraded(100).await;
+        let client = server.connect().await;
+        pay(build_referenced(&client, "june", "", first_prefix)).await.unwrap();
+        let result = pay(build_referenced(&client, "july", "", second_prefix)).await;
+        assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
+        assert_eq!(list_paid_amounts(&server), [1, 2, 3]);
+        pay(build_referenced(&client, "july", "june", second_prefix)).await.unwrap();
+        assert_eq!(list_paid_amounts(&server).len(), 6);
+    }
+}
