@@ -67,6 +67,8 @@ pub struct OperationDecisions {
     /// Notified, before any commit, once the executor has decided every operation. It is dropped instead
     /// if one has a retriable error.
     pub execution_sender: Option<oneshot::Sender<()>>,
+    /// About how many jobs the call has after its first. It is 0 in the later ones.
+    pub later_job_count: u64,
 }
 
 /// Tells a repeat from a conflict.

@@ -197,17 +197,18 @@ fn calls_that_an_overloaded_chain_sheds_execute_once_and_in_order_across_a_failo
         let cluster = &mut Cluster::start(Configuration::new(seed));
         let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
         let machines = cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE)));
-        // Odd seeds have the larger work limit of a host with spare CPU.
+        // Odd seeds have a host with spare CPU, whose larger work limit takes more calls to fill.
+        let call_count = if seed % 2 == 0 { 48 } else { 128 };
         let load = HostLoad { cores: 1.0, spare_cores: (seed % 2) as f32, ..HostLoad::default() };
         for machine in &machines {
             cluster.simulation.set_host_load(*machine, load);
             cluster.simulation.set_blocking_delay_ms(*machine, 200..=500);
         }
         let workload = Workload::start(cluster);
-        let flood = cluster.spawn_task(NodeId::Operator, |client| async move {
+        let flood = cluster.spawn_task(NodeId::Operator, move |client| async move {
             let client = &client;
-            let calls = (0..96).map(async |index| {
-                tokio::time::sleep(SECOND / 16 * index).await;
+            let calls = (0..call_count).map(async |index| {
+                tokio::time::sleep(6 * SECOND / call_count * index).await;
                 let target = if index % 3 == 0 { Target::Leader } else { Target::Gateway };
                 // The larger call takes two jobs, of which the second can be shed.
                 submit_in_order(client, target, if index % 2 == 0 { 1_300 } else { 100 }).await
@@ -220,6 +221,7 @@ fn calls_that_an_overloaded_chain_sheds_execute_once_and_in_order_across_a_failo
         cluster.simulation.fail_machine(machine, Failure::PowerLoss);
         cluster.restart_machine(machine);
         let shed_count = cluster.wait_for_task("ending the flood", flood);
+        println!("seed {seed}: {shed_count} shed by {:?}", cluster.simulation.get_elapsed());
         assert!(shed_count > 0, "seed {seed} has shed no call");
         let delay_ms = Configuration::new(seed).simulation.blocking_delay_ms;
         for machine in machines {

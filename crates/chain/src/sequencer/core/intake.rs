@@ -78,8 +78,14 @@ impl Intake {
         let is_standing = self.blocked_since.is_some_and(|time| now - time >= MAX_BURST_DURATION);
         let has_backlog = own_cost + cost >= REQUEST_LIMITS.quantum;
         let limit = if has_backlog { backlog_limit } else { limit };
-        let has_room =
-            !is_standing || queued_cost < limit || own_cost + cost <= limit / client_count;
+        let has_room = queued_cost < limit || own_cost + cost <= limit / client_count;
+        // Each job of a call waits behind its client's backlog again, and all must end within its timeout.
+        let later_job_count = match &job {
+            Job::Operations(job) => job.decisions.later_job_count,
+            Job::Claims(_) => 0,
+        };
+        let ends_in_time = own_cost * later_job_count <= backlog_limit / client_count;
+        let has_room = !is_standing || has_room && ends_in_time;
         let hard_limit = backlog_limit.clamp(REQUEST_LIMITS.per_key_cost, u64::MAX / 2);
         self.requests.set_cost_limits(hard_limit, 2 * hard_limit);
         let result = if has_room { self.requests.push(client, cost, job) } else { Err(job) };

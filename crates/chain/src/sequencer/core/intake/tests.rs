@@ -9,6 +9,7 @@ use crate::state::testing::TestChain;
 struct TestIntake {
     intake: Intake,
     now: Instant,
+    later_job_count: u64,
     /// A job without a receiver is abandoned.
     receivers: Vec<ReplyReceiver<OperationDecisions>>,
 }
@@ -16,7 +17,12 @@ struct TestIntake {
 impl TestIntake {
     fn new() -> Self {
         let now = Instant::now();
-        Self { intake: Intake::new(ChainId(0), now), now, receivers: Vec::new() }
+        Self {
+            intake: Intake::new(ChainId(0), now),
+            now,
+            later_job_count: 0,
+            receivers: Vec::new(),
+        }
     }
 
     /// Returns how many of `call_count` calls are admitted.
@@ -33,7 +39,9 @@ impl TestIntake {
         let operations =
             vec![operation.sign(NetworkId([0; 32]), &derive_key("wallet", 0)); operation_count];
         let push_call = |_: &usize| {
-            let (job, receiver) = OperationJob::new(ClientId(client), operations.clone(), self.now);
+            let (mut job, receiver) =
+                OperationJob::new(ClientId(client), operations.clone(), self.now);
+            job.decisions.later_job_count = self.later_job_count;
             self.receivers.push(receiver);
             match self.intake.push_request(ClientId(client), Job::Operations(job), self.now) {
                 Some(PendingReply::Operations(_, Err(error))) => {
@@ -73,6 +81,16 @@ fn standing_queue_of_a_stream_holds_what_the_chain_takes_in_the_backlog_duration
     let mut test = TestIntake::start_overloaded();
     test.push_calls(0, 100, 10);
     assert_eq!(test.intake.requests.get_total_cost(), 4_000);
+}
+
+#[test]
+fn call_of_many_jobs_starts_only_behind_a_short_backlog_of_its_client() {
+    for (later_job_count, expected_count) in [(0, 20), (1, 20), (4, 6), (9, 3)] {
+        let mut test = TestIntake::start_overloaded();
+        test.push_calls(0, 100, 10);
+        test.later_job_count = later_job_count;
+        assert_eq!(test.push_calls(1, 100, 100), expected_count, "{later_job_count} later jobs");
+    }
 }
 
 #[test]
