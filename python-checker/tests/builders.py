@@ -138,7 +138,11 @@ def encode_witness(
 def encode_export(frames: Iterable[bytes], base_height: int = 0) -> bytes:
     origin, *epochs = frames
     header = encode_uint(base_height, 64) + encode_uint(base_height + len(epochs), 64) + origin
-    return FILE_PREFIX + b"\x01" + b"".join(
-        encode_uint(len(frame), 32) + frame + hashlib.sha256(frame).digest()
-        for frame in [header, *epochs]
+    return (
+        FILE_PREFIX
+        + b"\x01"
+        + b"".join(
+            encode_uint(len(frame), 32) + frame + hashlib.sha256(frame).digest()
+            for frame in [header, *epochs]
+        )
     )
