@@ -41,7 +41,7 @@ Only the chosen ones were built.
 ## Tests
 
 `crates/client/tests/mock_cluster/record_payouts.rs` replays pending signings in many orders around a recovery, stops a payout on markers at each point and resumes it after the
-upgrade, and races the two forms. The end-to-end payout tests run on both protocol versions.
+upgrade, and races the two forms. Three of these fail without the guard. Most end-to-end payout tests run on both protocol versions.
 
 ## What remains
 

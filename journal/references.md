@@ -29,13 +29,17 @@ A credit needs no rule of its own: its exit was certified only if both chains we
 
 ## Measurements
 
-Release builds on two cores of a heavily loaded machine. Both variants ran at once, each as its own cluster: `one-source` with 2 chains, 3,000 transfers/s for 40 s, and `--seal-delay-ms 300`.
+Release builds on two cores of a heavily loaded machine. Both variants ran at once, each as its own cluster: `one-source` with 2 chains, 3,000 transfers/s for 30 or 40 s, and `--seal-delay-ms 300`.
 The figure is the CPU time of all nodes.
 
 | Comparison | Result |
 |---|---|
 | No references: `9b2a325f` against `f8a2e600` | +1.4, +3.3, +8.0, +8.3 and -0.9% in five runs. The aggregator, which handles no payment, moved by -6 to +10%, so these runs cannot resolve 2%. |
 | The last of those runs, profiled | Of 64,000 samples, `memmove` took 360 more, which is 0.6%. The other differences were smaller, and mostly moved between inlined functions. |
+| `416a6585` with `--reference-bytes 20` against none | +6.0 and +9.5%. It stored 17 and 20% more. |
+| The same with 64 bytes | +11.1, +13.2 and +11.9%, and the chains alone 15 to 19%. One run stored 56% more. |
+
+With larger epochs the fixed costs are a smaller part, so a reference's share may be higher at the highest rates. That was not measured.
 
 ## Release 0.3.0
 
@@ -47,3 +51,8 @@ Its command line created a devnet, which this release then started.
 | Upgraded | Each failed with `INVALID_RESPONSE` and exit code 4, and sent nothing. Its `audit` refused an export of version 2 by name. |
 
 After the upgrade, this release found the old payout paid, refused it under another name, and repeated it on records with `--repeat-of`.
+
+## Independent test
+
+A tester, which was a model, found two faults in payout files, and both are fixed. A reference in Windows-1252 was published with replacement characters, and a paid file counted as
+[other rows](payouts-on-records.md) without its references.
