@@ -35,6 +35,9 @@ A flag `is_complete` was the first design. A CSV has no place for one, and camt.
 
 **A wrong guess.** The command first started a default period at the genesis's time. The aggregator steps back from a fast clock's genesis, so early entries could have fallen into the opening balance. This was found by reading, and has no test.
 
+**A tester's find.** A period in 2020 showed the genesis allocations as its balances. The gateway now refuses a period that has no epoch and ends before the genesis's time.
+The tester also took 75 consecutive statements under load and 5 leader kills, and they matched an independent ledger of 23,179 payments.
+
 ## camt.053
 
 An address has 41 characters and an account id at most 34, so the id is a hash, and the address a proxy. Rounding an amount to the schema's 5 decimals would be a wrong answer, so the command refuses, and offers base units.

@@ -8,7 +8,7 @@ use buttonwood_messages::statement::{
     EntryRange, GetStatement, ListStatementEntries, MAX_STATEMENT_PAGE_ENTRIES, StatementProgress,
     StatementScope,
 };
-use buttonwood_protocol::ChainId;
+use buttonwood_protocol::{ChainId, Height};
 
 use crate::gateway::{BULK_READ_ITEMS, CallResult, Gateway, refuse_reply};
 
@@ -38,6 +38,15 @@ impl Gateway {
         if progress.unreverted_entries.is_some() {
             let next_page_token = format_page_token(Some((key, progress)));
             return Ok(proto::GetStatementResponse { next_page_token, ..Default::default() });
+        }
+        if let Some(to_ms) = to_ms.filter(|_| progress.statement.closing_epoch.height == Height(0))
+        {
+            // Its balances would be allocations that did not exist yet.
+            let genesis_ms = self.backend.load_genesis().await?.time_ms;
+            if to_ms <= genesis_ms {
+                let cause = format!("the period ends before the genesis, at {genesis_ms} ms");
+                return Err(refuse_field("to_ms", cause).into());
+            }
         }
         let mut balances = progress.statement.balances.values();
         let has_entries = balances.any(|it| it.debit_count > 0 || it.credit_count > 0);

@@ -342,6 +342,10 @@ async fn a_period_is_complete_only_once_it_has_ended_and_also_on_a_paused_chain(
     );
     let outcome = network.run("statement --chain 0 --from 2020-01-01 --to 2020-01-01");
     outcome.expect_error(2, "INVALID_ARGUMENT", "excludes --to");
+    for period in ["--from 2020-01-01 --to 2020-02-01", "--to 2020-02-01"] {
+        let outcome = network.run(&format!("statement --chain 0 {alice} {period}"));
+        outcome.expect_error(2, "INVALID_ARGUMENT", "before the genesis");
+    }
 
     let action = Action::Transfer { recipient: bob, token: TOKEN, amount: Amount(5) };
     submit_action(network, 0, action.clone()).await;
