@@ -5,6 +5,7 @@ use std::time::Duration;
 use buttonwood_api::limits::MAX_TIMEOUT_MS;
 use buttonwood_api::proto;
 use buttonwood_messages::chain::CALL_TIMEOUT;
+use hyper::HeaderMap;
 use tokio::time::Instant;
 
 use crate::chain_search::CHAIN_TIMEOUT;
@@ -46,6 +47,29 @@ macro_rules! expose_timeouts {
 
 expose_timeouts!(Operation, SubmitBatchRequest, WaitForSettlementRequest);
 
+/// Returns until when a request that arrives now with `headers` may be queued, or its refusal held. The RPC
+/// layer reads these headers only afterwards, and its parser is private.
+pub(crate) fn compute_queue_deadline(headers: &HeaderMap) -> Instant {
+    let get_text = |name| headers.get(name)?.to_str().ok();
+    let parse_grpc_time = |text: &str| {
+        let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+        let unit = match unit {
+            "H" => Duration::from_secs(3_600),
+            "M" => Duration::from_secs(60),
+            "S" => Duration::from_secs(1),
+            "m" => Duration::from_millis(1),
+            "u" => Duration::from_micros(1),
+            "n" => Duration::from_nanos(1),
+            _ => return None,
+        };
+        unit.checked_mul(digits.parse().ok()?)
+    };
+    let rpc_time = get_text("grpc-timeout")
+        .and_then(parse_grpc_time)
+        .or_else(|| get_text("connect-timeout-ms")?.parse().ok().map(Duration::from_millis));
+    Instant::now() + rpc_time.unwrap_or(MAX_RPC_TIME).min(MAX_RPC_TIME) / 4 * 3
+}
+
 impl Deadlines {
     /// `rpc_time` is what is left of the call's `grpc-timeout` or `connect-timeout-ms`.
     pub fn new(timeout_ms: Option<u32>, rpc_time: Option<Duration>) -> Self {
@@ -75,6 +99,23 @@ impl Deadlines {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn request_is_queued_for_three_quarters_of_a_well_formed_rpc_time() {
+        let cases = [
+            ("connect-timeout-ms", "1000", 750),
+            ("grpc-timeout", "2S", 1_500),
+            ("grpc-timeout", "400000u", 300),
+            ("grpc-timeout", "99999999H", 2_700_000),
+            ("grpc-timeout", "", 2_700_000),
+            ("connect-timeout-ms", "-1", 2_700_000),
+        ];
+        for (name, value, expected_ms) in cases {
+            let headers = HeaderMap::from_iter([(name.parse().unwrap(), value.parse().unwrap())]);
+            let time = compute_queue_deadline(&headers) - Instant::now();
+            assert_eq!(time.as_millis(), expected_ms, "{name}: {value}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn time_in_the_queue_counts_toward_both_deadlines() {

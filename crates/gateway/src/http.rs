@@ -17,10 +17,11 @@ use http_body_util::{BodyExt, BodyStream, Full, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{HeaderName, HeaderValue, RETRY_AFTER};
 use hyper::{Request, Response};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tower::ServiceExt;
 
 use crate::clients::{Client, Peer, Reservation, UploadCharge};
+use crate::deadlines::compute_queue_deadline;
 use crate::response_body::ResponseBody;
 use crate::{ApiServer, explorer};
 
@@ -70,10 +71,12 @@ pub(crate) async fn handle_request(
     let mut reservation = Reservation::new(&client.request_bytes);
     let check_account =
         || account.check_limit().inspect_err(|_| server.count_refusal("buffered_bytes"));
+    let queue_deadline = compute_queue_deadline(&headers);
     let call = async {
         check_network(&server, &request)?;
         check_account()?;
-        let response = call_rpc(&server, &client, request, &mut reservation).await?;
+        let response =
+            call_rpc(&server, &client, request, queue_deadline, &mut reservation).await?;
         // Calls that started together may all have large responses.
         check_account().map(|()| response)
     };
@@ -88,7 +91,7 @@ pub(crate) async fn handle_request(
     drop(headers);
     if response.headers().contains_key(RETRY_AFTER) {
         reservation = Reservation::new(&client.request_bytes);
-        peer.hold_refusal(&client).await;
+        _ = timeout_at(queue_deadline, peer.hold_refusal(&client)).await;
     } else {
         peer.count_answer();
     }
@@ -117,6 +120,7 @@ async fn call_rpc(
     server: &ApiServer,
     client: &Client,
     request: Request<Incoming>,
+    queue_deadline: Instant,
     reservation: &mut Reservation,
 ) -> Result<Response<ConnectRpcBody>, ApiError> {
     let count_refusal = |error: &ApiError| {
@@ -147,7 +151,8 @@ async fn call_rpc(
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
     let body = body.inspect_err(count_refusal)?;
-    let turn = server.clients.request_gate.admit_request(client.id, head.uri.path(), body.len());
+    let gate = &server.clients.request_gate;
+    let turn = gate.admit_request(client.id, head.uri.path(), body.len(), queue_deadline);
     let queue_time = turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
     head.extensions.insert(queue_time);
     let Ok(response) = rpc.oneshot(Request::from_parts(head, Full::new(body))).await;

@@ -54,13 +54,14 @@ impl RequestGate {
         client: ClientId,
         path: &str,
         body_bytes: usize,
+        deadline: Instant,
     ) -> Result<QueueTime, ApiError> {
         let cost = 1 + (body_bytes / BODY_BYTES_PER_COST) as u64;
         let started_at = Instant::now();
         let expiry = async {
-            sleep_until(started_at + SHORT_WAIT).await;
+            sleep_until(deadline.min(started_at + SHORT_WAIT)).await;
             if let Ok(_permit) = self.long_waits.try_acquire() {
-                sleep_until(started_at + MAX_WAIT).await;
+                sleep_until(deadline.min(started_at + MAX_WAIT)).await;
             }
         };
         let is_admitted = tokio::select! {
@@ -91,7 +92,9 @@ mod tests {
         let send_requests = |(client, method, count): (u64, &'static str, usize)| {
             let requests = Vec::from_iter((0..count).map(|_| {
                 let gate = gate.clone();
-                tokio::spawn(async move { gate.admit_request(ClientId(client), method, 0).await })
+                tokio::spawn(async move {
+                    gate.admit_request(ClientId(client), method, 0, Instant::now() + MAX_WAIT).await
+                })
             }));
             async { futures::future::try_join_all(requests).await.unwrap() }
         };
@@ -114,12 +117,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn backlog_of_a_few_seconds_is_shed_only_beyond_the_bound_of_long_waits() {
-        for (long_wait_count, expects_shedding) in [(MAX_LONG_WAITS, false), (100, true)] {
+    async fn backlog_of_a_few_seconds_is_shed_only_beyond_the_long_waits_or_its_deadline() {
+        let cases = [(MAX_LONG_WAITS, 60, false), (100, 60, true), (MAX_LONG_WAITS, 2, true)];
+        for (long_wait_count, deadline_s, expects_shedding) in cases {
+            let deadline = Instant::now() + Duration::from_secs(deadline_s);
             let long_waits = Semaphore::new(long_wait_count);
             let gate = RequestGate { long_waits, ..RequestGate::new() };
-            let admit_request =
-                |_| Box::pin(unconstrained(gate.admit_request(ClientId(0), "/Submit", 0)));
+            let admit_request = |_| {
+                Box::pin(unconstrained(gate.admit_request(ClientId(0), "/Submit", 0, deadline)))
+            };
             let (mut requests, mut results) =
                 (Vec::from_iter((0..3_000).map(admit_request)), Vec::new());
             // Each round through the runtime's queue takes 100 ms.
