@@ -37,6 +37,7 @@ A flag `is_complete` was the first design. A CSV has no place for one, and camt.
 
 **A tester's find.** A period in 2020 showed the genesis allocations as its balances. The gateway now refuses a period that has no epoch and ends before the genesis's time.
 The tester also took 75 consecutive statements under load and 5 leader kills, and they matched an independent ledger of 23,179 payments.
+It also checked a paused chain, a recovery between pages, 360 mutated page tokens, and data of 0.3.0 with wiped replicas, but no object store.
 
 ## camt.053
 

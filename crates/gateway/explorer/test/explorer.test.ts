@@ -77,12 +77,13 @@ test("a transfer's stages and a wallet's statement show booking times", async (c
   assert.equal((await readColumn(entries, 1)).at(-1), settledAt);
   const cells = await findSection(page, "Balances").locator("td").allTextContents();
   assert.deepEqual(cells, ["DEV0 (0:0)", "0 DEV0", "2.5 DEV0", "0", "2"]);
-  for (const [days, expected] of [
-    ["last=2020-01-01", "No entry is booked in this period"],
+  for (const [query, expected] of [
+    [`wallet=${await generateAddress()}`, "No entry is booked in this period"],
+    ["last=2020-01-01", "the period ends before the genesis"],
     ["last=2999-01-01", "This period has not ended"],
     ["first=2020-02-30", "“2020-02-30” is not a date"],
   ] as const) {
-    await waitForText(await openPage(context, `#/statement/1?${days}`), expected);
+    await waitForText(await openPage(context, `#/statement/1?${query}`), expected);
   }
 });
 
