@@ -11,7 +11,15 @@ The file is now cut into chunks of whole rows, which are split and parsed in par
 | A quoted cell may hold a line break | Count quotes; let the CSV reader find the last row | The reader, and only for text that has a quote. A stray quote inside a cell breaks any count. |
 | A short row anywhere makes an unquoted `80,1042` ambiguous in every row | A second pass; check each chunk as if there were one | The latter, because the file may be a pipe. Such an error counts only once a short row has been seen. |
 
-With 20 million rows on 4,000 chains by Zipf's law, the peak was 568 MiB, in a debug build that was stopped while it wrote the nodes' files. The largest chain, of 2.3 million rows, got the same allocations. The old build took 60 s on four cores.
+20 million rows on 4,000 chains by Zipf's law, for 24 hosts, on four cores of a machine whose cores and disk other work shared. The largest chain has 2.3 million rows, and the last megabyte of its file is the same in both builds.
+
+| Build | Peak memory | User CPU, s | Elapsed, s |
+|---|---|---|---|
+| `f8a2e600` | 2,339 MiB | 57 | 60 |
+| Now | 569 MiB | 80 | 115 and 65 |
+
+In the faster run the rows took 26 s, now on all cores, and the files of 12,000 nodes 39 s, with a sync for each. The goal of 30 s is not shown. Checking every row as if there were short ones
+costs much of the added CPU. One sync of the file system before the last file would remove most of the second part, and was not tried.
 
 ## Operator commands
 
