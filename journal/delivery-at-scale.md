@@ -92,14 +92,14 @@ receipts included, so the pause saves little there. No run was without it.
 Release builds, with 12 chains and 600 transfers a second for 25 s, but the full rates of spam and floods. The four cores were saturated and shared with compilers, and the data was on tmpfs.
 So these runs cannot show the limits, which are for 32 cores. Each passed every check of an answer, a balance and a deadline.
 
-| p99, s | `f8a2e600` | `196de413` |
-|---|---|---|
-| `peak` | 0.24 | 0.30 |
-| `spam` | 0.79 | 1.35 |
-| `aimed-spam` | 0.70 | 0.88 |
-| `floods`, to the flooded chain | 2.1 | **11.6**, and 8 to 26 in three runs beside a test |
+| p99, s | `f8a2e600` | `196de413` | `416a6585`, with 25 to 34% of the CPU stolen |
+|---|---|---|---|
+| `peak` | 0.24 | 0.30 | 0.65 |
+| `spam` | 0.79 | 1.35 | 0.63 |
+| `aimed-spam` | 0.70 | 0.88 | 0.82 |
+| `floods`, to the flooded chain | 2.1 | **11.6**, and 8 to 26 in three runs beside a test | 0.84 |
 
-That regression was outside delivery. The credits were certified on time, and the subscription's polls waited 4 to 5 s behind the flood's claims on the gateway's one connection to the chain.
+That regression was outside delivery. The credits were certified on time, and the subscription's polls waited 4 to 5 s behind the flood's claims on the gateway's one connection to the chain. `70ac66fe` has fixed that.
 
 ## On 24 hosts
 
