@@ -43,6 +43,11 @@ Only the chosen ones were built.
 `crates/client/tests/mock_cluster/record_payouts.rs` replays pending signings in many orders around a recovery, stops a payout on markers at each point and resumes it after the
 upgrade, and races the two forms. Three of these fail without the guard. Most end-to-end payout tests run on both protocol versions.
 
+A tester, which was a model, checked these against the wallet's statement on a devnet, and each was exact: 10 rounds of three rival payouts with kills of runs and nodes; 8 upgrades during a
+payout, with a client of release 0.3.0; 4 recoveries during one, with a rival name; a lowered quota; and 40,000 rows with references of 64 bytes.
+
 ## What remains
+
+With `--repeat-of`, rows with and without references each have their own latest payout. So a repeat that is run again under a new name, and with its reference column added or ignored, pays again.
 
 Payouts on markers keep F3, L30 and A4, and their code stays for networks of version 1.
