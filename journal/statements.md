@@ -60,5 +60,12 @@ in small blocks and no object store was timed.
 
 Reading a wallet's adjacent entries together lowered the CPU time of the two busiest nodes from 11.7 to 8.0 s for that wallet, in one run each of a debug build.
 
+The release build of `416a6585` has that change. On new data, the same two cores and a load average of 40 to 67, 15 of its 18 runs took under 10 s:
+
+| A million lines | CSV | JSON | camt.053 |
+|---|---|---|---|
+| A chain's exits | 8.3, 8.9, 13.3 s | 7.8, 7.1, 8.3 s | 8.5, 9.5, 10.4 s |
+| One wallet's exits | 8.2, 12.2, 8.7 s | 8.3, 9.6, 6.4 s | 8.7, 9.2, 8.9 s |
+
 **What stands in the way.** The command's one thread takes most of the time, with a flat profile: about a fifth for bech32, in both directions, and a fifth for allocations. An encoded form of the entries would save half of that, and become a public
 format to keep. An old period of a busy chain needs stored balances, for example one set a day.
