@@ -46,6 +46,8 @@ The machine could not resolve the CPU time of one change, so each has the count 
 
 A follower's inline batch can miss the page cache, and then delays its acknowledgements. The other follower takes over after 25 ms at most, as for any late commit.
 
+The log falls back to a thread if the kernel cannot start a worker for the ring. **No test provokes that.**
+
 **Two bugs of the disk guard surfaced,** because the timing changed. A request to expedite a flush was dropped while the applier held its lock. That was the first guess for a failing test, and fixing it did not help.
 The cause was that a source which was stopped with under an eighth of the allowance unflushed got no flush, and stayed stopped on the estimate. One of six seeds showed it.
 

@@ -29,3 +29,13 @@ The sequencer's preparation is one background job at a time. If it falls behind,
 ## What is left
 
 Every replica still stages each small epoch's witness, because any may have to lead and build the block. A follower decodes and merges them once. Avoiding both needs the first option.
+
+## Tests
+
+120 random seeds of the simulation passed, 20 of them with a recovery. An independent tester, which was a model, ran three chains of real processes:
+
+| Run | Result |
+|---|---|
+| Four runs with 101 kills of one or all replicas, and pauses, at 100 and 6,000 transfers/s | No violation, and equal archives on all replicas |
+| Release 0.3.0 killed at heights 130 and 133, upgraded, and run to 275 | The same export, which reconciled |
+| A recovery that rewound about 300 epochs across blocks, with kills | It reconciled, with equal archives |
