@@ -63,5 +63,8 @@ cost of a row.
 | Found by | Defect | Fix |
 |---|---|---|
 | A run on 24 hosts, in which a few rows waited 21 s | The SDK took an operation from its queue and then waited for the spacing. If the connection failed then, that operation got no result until its timeout. | It waits first |
-| `floods`, whose p99 rose from 2 s to 8 to 16 s | A gateway freed a claim's slot after 250 ms, read or not. Only the limit of 8,192 calls on a client's connection had bounded what then queued before other clients' calls, and the stream has none. | A full window frees a slot once a later call to that chain has been answered |
+| `floods`, whose p99 rose from 2 s to 8 to 16 s | A gateway freed a claim's slot after 250 ms, read or not. Only the limit of 8,192 calls on a client's connection had bounded what then queued before other clients' calls, and the stream has none. | A full window frees a slot once a later call to that chain has been answered. The p99 is 2.0 s again. |
 | The same run on 24 hosts, whose busiest sequencer spent 40% of its samples zeroing pages | mimalloc returns all free pages every second | Every 10 s. The gain was not measured. |
+
+A second tester sent 288,000 raw operations on concurrent streams: valid, repeated, conflicting, malformed and for the wrong chain, during 45 kills and pauses of sequencers and gateways.
+Each got one result, none with a final error executed, and the balances were exact. Against a gateway of 0.3.0, the new command line times out after 60 s, with no hint to upgrade.
