@@ -75,9 +75,10 @@ pub(crate) fn lose_disks_and_recover(cluster: &mut Cluster) {
         (Disaster::OneChain, node) => node.get_chain() == Some(ChainId(0)),
     });
     stop_nodes(cluster, &lost_nodes);
-    workload.cancel_writes();
-    // Every read of the lost history ends meanwhile.
+    workload.stop();
+    // Every read of the lost history ends meanwhile, and each write's first call, which the checks need.
     cluster.simulation.run_for(2 * CALL_TIMEOUT);
+    workload.cancel_writes();
     cluster.object_store.set_fault(None);
     cluster.simulation.heal_network();
     cluster.observations.lock().elections.clear();
