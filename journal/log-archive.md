@@ -47,6 +47,15 @@ The simulation (`--archive`) failed 5 of its first 50 seeds, for two causes:
 
 Two SeaweedFS servers with equal ports on one machine once left an object whose every read broke off. That stopped the archiver and the recovery for good, so an object that keeps failing while the store works now counts as damaged.
 
+Of 165 further seeds, six failed. Two indexed checkpoint reads that the harness had discarded, and one lacked a cancelled call in its history; the harness now handles both. Three were disasters of a site
+with a frequently flushing aggregator, which fits the limit of a surviving disk below. After these changes 40 seeds passed, but none of them needed the fallback to the archive.
+
+## Independent test
+
+Another model tested a devnet of three chains with SeaweedFS, at about 30 transfers/s, against an exact ledger. It covered rebuilds after kills under load and from exports, the loss of every disk (0.87 s lost), a second
+disaster just after `accept-loss`, flipped and deleted objects, damaged and discarded disks, returning disks, and kills of the archiver, the store and `assemble-backup`. It found no loss, double credit or wrong answer.
+Deleting the object that first listed the bases of a 6 s old archive left no usable copy: only the next whole catalog repeats that list. Not tested: `replace-host`, members' and closed chains, and key rotations.
+
 ## What stands in the way
 
 - **One process and one object.** It writes and reads back each second in turn, and holds 128 MiB. That bounds it near 100 MB/s by construction, and 200,000 transfers/s may need more. It was not measured there. The next step is several archivers, each with its own groups.

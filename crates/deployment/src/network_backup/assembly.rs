@@ -108,7 +108,8 @@ impl Deployment {
                 assembly.write_backup(index, partial.get_path(), &mut report.source_counts);
             report.backup = Some(written.await?.build_report(BTreeMap::new()));
         }
-        report.problems = std::mem::take(&mut assembly.copies.problems);
+        // Each base that was read names the same damaged objects.
+        report.problems = Vec::from_iter(BTreeSet::from_iter(assembly.copies.problems.drain(..)));
         drop(assembly);
         if report.backup.is_some() {
             partial.commit()?;
