@@ -129,6 +129,18 @@ The build has 8 s and the second read with the old rounds. That combination was 
 
 So six times the capacity settles 93% of it on average, and three times 85%. The two elections were not traced.
 
+### Independent test
+
+A tester, which was another model, ran `416a6585` on real processes, beside CI. No answer was wrong: not in 900,000 entries of history across failovers, not in the history checker with 28 faults, and not at a
+starved gateway. Statements, the object store, damaged data and a cgroup's quota were not run. It found:
+
+- **The gate ignored a request's deadline,** so a call with 1 s was answered after up to 13 s. The header's deadline now bounds the wait and the hold. So a client with a very short one is not paced.
+- **A call of several jobs waited 4 s for each,** and could time out midway. It now starts only behind a shorter backlog of its client, and so is refused for as long as that client's small calls keep the backlog full.
+- **A starved chain on a host with spare cores holds more work than before.** With its replicas on one core beside 20 spinning processes, a light client's slowest call took 5 to 10 s in three runs, against 2.4 s in one
+  of `f8a2e600`, and the leader changed in each. The likely cause is the 3 s work limit, since the host's measure does not see a limit on single nodes. This is not fixed.
+
+The reproduction of H10, with 7,000 transfers/s for 60 s on 6 busy cores in all, settled every row without a missed deadline, in one run.
+
 ## What stands in the way
 
 - **An unbounded backlog of small clients still wins.** N waiting calls cause N / 18 refusals a second, each as costly as a call. With 60 chains on 6 cores and a gate of 3 s, 12 s at 24,000/s left 300,000 calls, and under 2,000 a second then
