@@ -1,25 +1,30 @@
 //! An entry in rows gives the state, history and answers that the same epoch gave in release 0.3.0.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use buttonwood_merkle::hash_parts;
+use buttonwood_messages::listing::EntryKind;
 use buttonwood_protocol::{
-    ChainId, ClaimMode, Height, PaymentFlags, Position, TransferKind, encode,
+    Action, ChainId, ClaimMode, Height, PaymentFlags, Position, TransferKind, encode,
 };
 use buttonwood_replication::StateMachine;
-use buttonwood_storage::{Key, Value};
+use buttonwood_storage::{Direction, Key, PostingMatches, Value};
 use bytes::Bytes;
 
 use super::schema::ExitRow;
 use super::table::{Row, Table, TableDirectory, TableEncoder, append_header};
 use super::*;
-use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS, RECORDS};
+use crate::tables::{BLOCKS, CERTIFICATES, ENTRY_INDEX_PREFIX, EPOCHS, RECORDS};
 use crate::testing::{FIRST_UPGRADED_SEED, TestChain, build_row_command};
 use crate::{
     ChainMachine, Command, Epoch, EpochReader, EpochSource, ItemReader, ProvenKind, SealedEpoch,
 };
 
+/// The second key bytes of a posting index's rows whose values are offsets in the archive.
+const PAGE_ROW_KIND: u8 = 3;
+const ARCHIVED_ROW_KIND: u8 = 4;
 /// One command in hexadecimal on each line.
 const GOLDEN_COMMANDS: &str = include_str!("golden_commands.txt");
 
@@ -65,9 +70,54 @@ impl ChainPair {
             rows.retain(|(key, _)| {
                 ![EPOCHS.prefix, CERTIFICATES.prefix, BLOCKS.prefix].contains(&key[0])
             });
+            // `check_searches` compares the postings that these locate in the archive.
+            let locators = rows.iter_mut().filter(|(key, _)| {
+                matches!(key[..], [ENTRY_INDEX_PREFIX, PAGE_ROW_KIND | ARCHIVED_ROW_KIND, ..])
+            });
+            locators.for_each(|(_, value)| *value = Value::new(&[]));
             rows
         });
-        assert!(actual == expected);
+        let difference = actual.iter().zip(&expected).find(|(left, right)| left != right);
+        let difference = difference.map(|(left, right)| (&left.0[..], &right.0[..]));
+        assert!(actual == expected, "the first rows that differ have the keys {difference:?}");
+    }
+
+    /// Searches both replicas for each wallet of each payment, without and with its reference.
+    fn check_searches(&self) {
+        let mut keys = BTreeSet::new();
+        for certificate in &self.old.certificates {
+            let epochs = locate_epoch(&self.old, certificate.header.height).read_records().unwrap();
+            for record in epochs.into_iter().map(|epoch| epoch.record) {
+                let input = &record.witness.input;
+                let sources = input.claims.iter().flat_map(|claims| &claims.sources);
+                let credits = sources.flat_map(|source| &source.exits).map(|exit| exit.payment);
+                keys.extend(credits.map(|payment| (payment.recipient, payment.reference)));
+                let debits = input.withdrawals.iter().map(|withdrawal| withdrawal.payment);
+                keys.extend(debits.map(|payment| (payment.sender, payment.reference)));
+                for signed in &record.operations {
+                    let action = &signed.operation.action;
+                    if let Action::Transfer { recipient, .. }
+                    | Action::TransferWithReference { recipient, .. }
+                    | Action::Issue { recipient, .. } = *action
+                    {
+                        let reference = action.get_local_reference().copied();
+                        keys.extend([signed.compute_sender(), recipient].map(|it| (it, reference)));
+                    }
+                }
+            }
+        }
+        keys.extend(Vec::from_iter(keys.iter().map(|&(wallet, _)| (wallet, None))));
+        for key in keys {
+            let [expected, actual] = [&self.old, &self.rows].map(|chain| {
+                let (index, view) = (chain.machine.get_wallet_index(), chain.store.get_view());
+                let range = (0..u64::MAX, Direction::Ascending);
+                let matches = index.search_entries(&view, key, &EntryKind::ALL, range, usize::MAX);
+                let PostingMatches { items, stopped_at } = matches.unwrap();
+                assert_eq!(stopped_at, None);
+                items
+            });
+            assert!(!expected.is_empty() && actual == expected, "{key:?}");
+        }
     }
 }
 
@@ -162,6 +212,7 @@ fn compare_entry_forms(seed_offset: u64) -> ChainPair {
         );
     }
     pair.check_tables();
+    pair.check_searches();
     let mut archived_count = 0;
     for (certificate, epoch) in pair.old.certificates.iter().zip(&pair.epochs) {
         let height = certificate.header.height;
