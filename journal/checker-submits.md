@@ -29,6 +29,8 @@ The second is valid by itself, so a checker submitted it, the aggregator held it
 
 A checker's late answer first counted as a cut-off checker whatever its link was doing. But the aggregator's answers share that link with the witnesses, so slow links sent large witnesses to further checkers:
 4.0 MB for 1.3 MB of witnesses, which `a_witness_in_transit_to_slow_checkers_is_duplicated_at_most_once` caught on one schedule. The delay now grows with the witness, and lasts while another is in transit: 2.4 MB.
+That was a wrong diagnosis, and the test failed again on the next schedule. A trace showed the cause: a later epoch took the one duplicate in transit, overtook its parent, outlasted the aggregator's hold, and was sent once more.
+Only the oldest epoch is now duplicated while it is in transit. Nine seeds then sent 1.9 to 2.9 times the witnesses, against a limit of 3. A checker that times out in the hold should keep its attestation, and does not yet.
 
 ## Costs
 
