@@ -21,6 +21,7 @@ use crate::public_port::enable_tls;
 const ALERT_RULES: &str = include_str!("../../../../monitoring/alerts.yml");
 const ARCHIVER_MANUAL: &str = include_str!("../../../../docs/log-archive.md");
 const ARCHIVER_PREFIX: &str = "buttonwood_archiver_";
+const DASHBOARD: &str = include_str!("../../../../monitoring/grafana-dashboard.json");
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 
 /// A histogram's series count as the histogram.
@@ -120,6 +121,8 @@ async fn metrics_show_transfers_refusals_and_equivocation() {
     // `check_archiver_metrics` covers these.
     unknown.retain(|name| !name.starts_with(ARCHIVER_PREFIX));
     assert!(unknown.is_empty(), "the alert rules use {unknown:?}");
+    let unknown = Vec::from_iter(list_metric_names(DASHBOARD).difference(&exported).cloned());
+    assert!(unknown.is_empty(), "the dashboard uses {unknown:?}");
     let tables = MANUAL.split_once("## Logs").unwrap().0;
     assert_eq!(list_metric_names(tables), exported);
 }
