@@ -5,6 +5,7 @@
 1. At 1,000 chains and 150,000 transfers/s, which process or thread makes the busiest destination fall behind (H126)?
 2. At 4,000 chains, which processes saturate, and on what?
 3. Do the changes that followed from those answers end the backlog, and what limits these loads then, also with a zone cut off?
+4. How far is the growth target on its 30 hosts, and the first target on 24?
 
 ## The profile
 
