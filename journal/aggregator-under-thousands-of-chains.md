@@ -36,7 +36,7 @@ then no chain had a certificate from the second second of the load until after i
 ## What stands in the way
 
 - **The small epoch.** 64,760 epochs took 6 ms of the chains' CPU each, with their idle cost. A p99 of 1 s at 4,000 chains needs the cheaper epoch.
-- **The busiest chain** had all of the slowest 1%. It refused 454,117 calls, whose retries wait for seconds ([H122](where-the-time-goes.md#a-regression-on-a-saturated-machine)).
+- **The busiest chain** had all of the slowest 1%. It refused 454,117 calls, whose retries wait for seconds ([H122](after-pushed-delivery.md#a-regression-on-a-saturated-machine)).
 - **Process ids.** 4,000 idle chains reached 32,617 threads during their start, where `kernel.pid_max` is 32,768, and a replica aborted without a message.
 - **An election of the aggregator under this load is unmeasured.** The repeated checks remain until the checker submits the header.
 - On the same machine, a later run with 1,000 chains left 19,380 transfers unfinished. Other guests took 27% of its CPU, a sync took 470 ms, and the earlier runs' data had made the disk guard limit claims.

@@ -62,7 +62,7 @@ skipped the final balance reads and the audits. Round C also has other changes o
 
 | `highest-rate`, 200,000/s | Round | p50; p99, ms | Epochs | `OVERLOADED` |
 |---|---|---|---|---|
-| The first controller, [earlier](where-the-time-goes.md#a-regression-on-a-saturated-machine) | | 1,296; 8,233 | 32,912 | 734,477 |
+| The first controller, [earlier](after-pushed-delivery.md#a-regression-on-a-saturated-machine) | | 1,296; 8,233 | 32,912 | 734,477 |
 | The same with [a queue of 5 s](overload-bounds-in-time.md#tuning-on-real-load) | A | 1,703; 8,536 | 29,809 | 61,538 |
 | And one fast integrator for the host, toward 10% spare | A | 1,422; 4,657 | 31,411 | Under 20 |
 | Toward 30% while any chain has a backlog | A | 703; 2,207 | 18,614 | Under 20 |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 24 hosts](where-the-time-goes.md), [pushed delivery](pushed-delivery.md) had the longest tail (H126). At 1,000 chains the rows of one destination waited for the end of the load.
+[On 24 hosts](after-pushed-delivery.md), [pushed delivery](pushed-delivery.md) had the longest tail (H126). At 1,000 chains the rows of one destination waited for the end of the load.
 At 4,000 chains the stage `delivery` had a p99 of 53 s, and in a later run `destination_commit` had one of 46 s. The same 54 s appeared with 80 chains on four
 saturated cores, in a run with 127 changes of leader. No thread of delivery was busy in the profile of the 24 hosts.
 

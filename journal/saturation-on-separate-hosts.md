@@ -41,6 +41,17 @@
 
 [Delivery](delivery-at-scale.md), [certification](checker-submits.md) and [admission](overload-bounds-in-time.md) have their own entries. The TypeScript SDK does not leave a slow gateway.
 
+## Afterwards
+
+[Where the time goes](where-the-time-goes.md) has the runs. They had other machines, of which fewer were slow, and all changes at once. So **no change's own gain was measured**, and the
+idle leaders' moves and the SDK's were tested only in a model and on a mock.
+
+- **The first comparison of gateways burdened them.** Each of 336 clients opened five TLS connections every 2 s for as long as its probes were slow. Handshakes took about a tenth of each gateway's CPU, and clients saw 234,000
+  `UNAVAILABLE`. Clients of one process now share their measurements, and each comparison doubles the time until the next. The next run had 6,000.
+- **Those failed connections exposed a bug.** The SDK held one operation outside its queue while it spaced its messages, and dropped it if the connection failed then. That operation waited for its timeout of 21 s.
+- **After a zone was cut off, followers found their leaders silent over 2.1 s.** By the code, steal of 25% already lengthens a ping's timeout 3.5 times. One table of silent hosts would shorten that only if
+  it ignored steal, and would then depose leaders for a pause of their host. It is not built.
+
 ## H127 was not reproduced
 
 The failed test's faults ran 38 more times on `f8a2e600`, with four or five networks on three cores: 8 times as generated, and 30 times compressed into a third to a fiftieth of their time. No run missed a deadline.
