@@ -23,7 +23,7 @@ pub struct AggregatorSettings {
     /// The submissions of a chain that submits more often are delayed, and certified together. It
     /// bounds the checkpoints that one chain causes, and is set for the fixed cadence. At the
     /// adaptive cadence honest chains already cause far more, so it would save
-    /// nothing. See `journal/aggregator.md`.
+    /// nothing. See `journal/protocol/aggregator.md`.
     pub submission_interval_ms: Option<u64>,
     #[serde(deserialize_with = "ReplicationTable::deserialize")]
     pub replication: ReplicationSettings,

@@ -1,5 +1,5 @@
 //! The archiver copies every group's committed log into the object store, and [`ArchiveReader`] turns
-//! that *log archive* back into backups. No node waits for either. See `journal/log-archive.md`.
+//! that *log archive* back into backups. No node waits for either. See `journal/replication/log-archive.md`.
 //!
 //! ```text
 //! log/NUMBER                  one a second: the groups' new entries, and the catalog or its changes

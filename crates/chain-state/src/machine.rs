@@ -277,7 +277,7 @@ impl StateMachine for ChainMachine {
         }
     }
 
-    /// A small epoch reads few rows, of which nearly all are recent. See `journal/replica-cost.md`.
+    /// A small epoch reads few rows, of which nearly all are recent. See `journal/replication/replica-cost.md`.
     fn can_apply_inline(&self, command: &[u8]) -> bool {
         command.len() <= MAX_SMALL_COMMAND_BYTES && Command::borrow_rows(command).is_some()
     }

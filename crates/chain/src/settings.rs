@@ -23,7 +23,7 @@ pub struct ChainSettings {
     pub min_epoch_interval_ms: u64,
     /// With 0, `min_epoch_interval_ms` alone paces the epochs, as a timer. A lone transfer then waits
     /// for nothing, so that suits a nearly idle chain. It is not the default, because the same p99 takes
-    /// more epochs under load (journal/sequencer-core.md).
+    /// more epochs under load (journal/chain/sequencer-core.md).
     pub seal_delay_ms: u64,
     /// An epoch that reaches this size is sealed at once.
     pub max_epoch_bytes: usize,

@@ -1,7 +1,7 @@
 //! [`HeaderSubmitter`]: passes the attested headers of many chains to the aggregator in batches.
 //!
 //! So the aggregator's connections and messages follow the number of checkers, and only the checkers
-//! search for its next leader. See `journal/checker-submits.md`.
+//! search for its next leader. See `journal/protocol/checker-submits.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

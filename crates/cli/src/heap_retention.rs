@@ -2,7 +2,7 @@
 //!
 //! A supervisor starts replicas with a low `MALLOC_TRIM_THRESHOLD_`, so that hundreds of quiet ones stay
 //! small. A busy one would then fault in the pages of each epoch again. See
-//! `journal/small-epoch-tuning.md`.
+//! `journal/chain/small-epoch-tuning.md`.
 
 use std::ffi::c_int;
 use std::sync::{LazyLock, Mutex};

@@ -1,7 +1,7 @@
 //! Maps the executable's code in huge pages, which all its processes share.
 //!
 //! A quiet node wakes with a cold TLB, and its hot functions are spread over the whole executable.
-//! `build.rs` aligns the code. See `journal/small-epoch-tuning.md`.
+//! `build.rs` aligns the code. See `journal/chain/small-epoch-tuning.md`.
 
 use std::ops::Range;
 

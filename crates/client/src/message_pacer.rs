@@ -1,7 +1,7 @@
 //! Spaces a stream's messages by a small share of the time that a receipt takes.
 //!
 //! A message costs both ends more than ten operations do, and a chain holds an operation until its next
-//! seal anyway. See `journal/packed-stream.md`.
+//! seal anyway. See `journal/network/packed-stream.md`.
 
 use std::time::Duration;
 

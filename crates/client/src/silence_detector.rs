@@ -1,5 +1,5 @@
 //! Fails the connection to a server that is silent: paused, cut off or without power. See
-//! `journal/failure-detection.md`.
+//! `journal/replication/failure-detection.md`.
 //!
 //! A server counts as silent only if another answers a later probe first. So a client that is slow or
 //! disconnected, or whose servers are all overloaded, keeps its connections.

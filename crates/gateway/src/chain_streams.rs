@@ -2,7 +2,7 @@
 //!
 //! A message costs both ends a system call and a wake-up, and at the sequencer it shares a thread with
 //! Raft. So batches are spaced in proportion to those in flight, and a slow chain gets fewer and larger
-//! ones. This is the only place where a gateway holds a call back (journal/shared-chain-stream.md).
+//! ones. This is the only place where a gateway holds a call back (journal/network/shared-chain-stream.md).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

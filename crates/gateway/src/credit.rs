@@ -3,7 +3,7 @@
 //! A sequencer has to decrypt and decode a call before it can refuse it, on the thread that limits its
 //! throughput. So its refusal grants the gateway credit for the items that it has accepted, and the gateway
 //! refuses the excess itself until the refusal's retry delay has passed. A limit that lasted longer would
-//! hold back a chain that has become faster. See `journal/overload-bounds-in-time.md`.
+//! hold back a chain that has become faster. See `journal/network/overload-bounds-in-time.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Slows down clients that poll for a credit while this server lacks CPU.
 //!
 //! The SDK of release 0.3.0 polls from 10 ms on, so a slower network would get more polls for each
-//! transfer. See `journal/overload-bounds-in-time.md`.
+//! transfer. See `journal/network/overload-bounds-in-time.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Tells every gateway of each new sequencer, so that a lost zone needs no search for thousands of them.
 //!
 //! A new sequencer dials a few gateways for delivery's notices. That connection is its announcement, which
-//! those gateways pass to the others. It is a hint and may be lost. See `journal/pushed-routes.md`.
+//! those gateways pass to the others. It is a hint and may be lost. See `journal/network/pushed-routes.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

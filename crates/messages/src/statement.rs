@@ -1,7 +1,7 @@
 //! The calls of a chain's service that build a statement: the balances of a period, and its entries.
 //!
 //! A chain stores no past balances. It starts from its current ones, and reverts every entry since the
-//! start of the period. See `journal/statements.md`.
+//! start of the period. See `journal/product/statements.md`.
 
 use std::collections::BTreeMap;
 

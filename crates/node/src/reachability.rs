@@ -1,7 +1,7 @@
 //! [`PoolProbe`]: finds out whether this node can reach enough nodes of some kind.
 //!
 //! Every leader probes an overloaded pool at once, and more often than a healthy one. So a repeated probe
-//! causes no handshake, and a slow pool counts as reachable. See `journal/overload.md`.
+//! causes no handshake, and a slow pool counts as reachable. See `journal/network/overload.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -14,7 +14,7 @@ const NON_TEXT_CHARACTERS: [char; 4] = ['\u{2028}', '\u{2029}', '\u{fffe}', '\u{
 /// 1 to [`MAX_REFERENCE_BYTES`] bytes of UTF-8, without control characters and `NON_TEXT_CHARACTERS`. So
 /// it fits a protobuf string, an XML text node and one line of any output. It is public and permanent.
 ///
-/// It is stored inline, which keeps a payment `Copy`. See `journal/references.md`.
+/// It is stored inline, which keeps a payment `Copy`. See `journal/product/references.md`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Reference {
     /// Zero after `length`, so the derived order is that of the text.

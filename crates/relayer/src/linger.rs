@@ -1,7 +1,7 @@
 //! The pause after a message to a sequencer, in which its next items collect. It does no IO.
 //!
 //! A message costs both hosts more than its bundles do. So the pause grows with the router's rate of messages,
-//! which it lowers in turn. The first item after a pause never waits. See `journal/delivery-at-scale.md`.
+//! which it lowers in turn. The first item after a pause never waits. See `journal/network/delivery-at-scale.md`.
 
 use std::time::Duration;
 

@@ -10,7 +10,7 @@ const MIN_SOURCE_BYTES_PER_SECOND: u64 = 1 << 20;
 #[serde(default, deny_unknown_fields)]
 pub struct RelayerSettings {
     /// The least pause after a message to a destination, in which bundles collect for the next one. A busy
-    /// relayer lengthens it by itself, and on a quiet one it saves no CPU time (`journal/delivery.md`).
+    /// relayer lengthens it by itself, and on a quiet one it saves no CPU time (`journal/network/delivery.md`).
     pub delivery_linger_ms: u64,
     /// Has no effect. Configurations of releases up to 0.3.0 may set it.
     pub rescan_linger_ms: u64,

@@ -1,7 +1,7 @@
 //! [`BlockingDrop`]: keeps a slow destructor off the threads that run async tasks.
 //!
 //! A replica's only such thread also answers its followers, who replace a leader that is silent for a
-//! quarter of a second. See `journal/failure-detection.md`.
+//! quarter of a second. See `journal/replication/failure-detection.md`.
 
 use std::cell::Cell;
 use std::ops::{Deref, DerefMut};

@@ -1,7 +1,7 @@
 //! [`BlockingPool`]: a node's blocking threads, which start on demand and end when idle.
 //!
 //! Tokio's pool panics if it has no thread and cannot start one, and an idle replica has none. This one
-//! lets the caller do the work instead. See `journal/task-limits.md`.
+//! lets the caller do the work instead. See `journal/product/task-limits.md`.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;

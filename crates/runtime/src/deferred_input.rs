@@ -2,7 +2,7 @@
 //!
 //! A wake-up with cold caches costs more than the message that causes it. While input is deferred, the
 //! thread sleeps outside its poller once it runs out of work, and then takes all input at once. Its
-//! other timers are late by as much. See `journal/sequencer-core.md`.
+//! other timers are late by as much. See `journal/chain/sequencer-core.md`.
 
 use std::cell::RefCell;
 use std::time::{Duration, Instant};

@@ -1,6 +1,6 @@
 //! Starts the threads that a node can do without, and names the limits that refuse one.
 //!
-//! All threads of a machine share the kernel's process ids. See `journal/task-limits.md`.
+//! All threads of a machine share the kernel's process ids. See `journal/product/task-limits.md`.
 
 use std::sync::LazyLock;
 use std::thread::{Builder, JoinHandle};

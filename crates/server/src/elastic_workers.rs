@@ -3,7 +3,7 @@
 //! Tokio wakes another worker whenever two tasks are ready, which costs a lightly loaded node up to a
 //! fifth of its CPU. One thread would cap a busy node. So idle workers are *suspended* one by one,
 //! inside a task that blocks, and one is resumed whenever a worker has a backlog. See
-//! `journal/small-epoch-tuning.md`.
+//! `journal/chain/small-epoch-tuning.md`.
 
 use std::cell::Cell;
 use std::io;

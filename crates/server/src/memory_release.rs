@@ -1,4 +1,4 @@
-//! Returns a node's free heap pages to the system. See `journal/memory.md`.
+//! Returns a node's free heap pages to the system. See `journal/measurements/memory.md`.
 
 use std::time::Duration;
 

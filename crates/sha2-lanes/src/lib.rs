@@ -3,7 +3,7 @@
 //! A hash is a chain of dependent rounds, so one input cannot fill the processor. A batch runs one
 //! input in each lane of a vector. The [`Backend`] is selected at run time, and every backend gives
 //! the hashes of `sha2`, which the tests and the fuzz target `hashes` compare it with.
-//! `journal/batch-hashing.md` has the measurements.
+//! `journal/protocol/batch-hashing.md` has the measurements.
 //!
 //! The `unsafe` blocks are the calls of a kernel after its features are detected, and conversions
 //! between vectors and arrays.

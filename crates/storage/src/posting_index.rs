@@ -3,7 +3,7 @@
 //! Postings collect in memory. A full *batch* is sorted and written as one row for each *bucket* of
 //! keys, so a search reads one row of each batch. A key with many postings in a batch gets a row of
 //! its own, so that it does not slow the others in its bucket. A bucket's rows later become one *page*
-//! in the archive. See `journal/history-index.md`.
+//! in the archive. See `journal/chain/history-index.md`.
 //!
 //! ```text
 //! prefix 0 bucket last_item   the bucket's postings of the batch that ends with last_item

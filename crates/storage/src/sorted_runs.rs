@@ -1,7 +1,7 @@
 //! Unflushed writes of a table that changes in sorted batches, such as balances.
 //!
 //! A batch stays a sorted array, and arrays are merged sequentially. That avoids the cache misses of one
-//! B-tree insertion for each row. See `journal/balance-runs.md`.
+//! B-tree insertion for each row. See `journal/chain/balance-runs.md`.
 
 use std::io::{self, Write};
 use std::ops::Bound;

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 pub(super) const LOG_TAIL_BYTES: u64 = 4096;
 /// glibc raises both thresholds with the largest block that is freed. Each thread's arena then keeps its
-/// peak, which `malloc_trim` does not release. See `journal/replica-cost.md`.
+/// peak, which `malloc_trim` does not release. See `journal/replication/replica-cost.md`.
 const REPLICA_MALLOC_SETTINGS: [(&str, &str); 2] =
     [("MALLOC_TRIM_THRESHOLD_", "262144"), ("MALLOC_MMAP_THRESHOLD_", "4194304")];
 

@@ -1,7 +1,7 @@
 //! Halts the aggregator when it may have lost checkpoints, and resumes it under a new key.
 //!
 //! A checkpoint that the log lacks still verifies everywhere, so certifying another history under
-//! the same key would create money. See `journal/network-recovery.md`.
+//! the same key would create money. See `journal/replication/network-recovery.md`.
 
 mod calls;
 mod confirmation;

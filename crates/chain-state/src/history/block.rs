@@ -2,7 +2,7 @@
 //!
 //! A block keeps one pruned state, the signed operations, the claims with their proofs, and each
 //! checkpoint once. It needs nothing outside itself to regenerate every record and certificate byte
-//! for byte. See `journal/compact-history.md`.
+//! for byte. See `journal/chain/compact-history.md`.
 
 mod bit_coder;
 mod encoding;

@@ -1,7 +1,7 @@
 //! Stops a chain's new operations and claims before it fills a disk that it shares with others.
 //!
 //! Each replica measures its own disk. While that is low it tells its peers, so whichever
-//! replica leads knows. Otherwise it only asks them once at its start. See `journal/disk-guard.md`.
+//! replica leads knows. Otherwise it only asks them once at its start. See `journal/chain/disk-guard.md`.
 
 mod catch_up;
 mod pressure;

@@ -10,7 +10,7 @@ use crate::state::{EpochEntry, PreparedEpoch, SealedEpoch, SequencerRun};
 
 const BYTE_COST: Duration = Duration::from_nanos(4);
 /// An epoch of this estimated size joins no block of history, which every replica would have to execute
-/// again. Its rows are archived as they are. See `journal/row-format.md`.
+/// again. Its rows are archived as they are. See `journal/chain/row-format.md`.
 const MIN_ARCHIVED_EPOCH_BYTES: usize = 64 << 10;
 
 pub struct Proposal {

@@ -2,7 +2,7 @@
 //!
 //! Each row is guarded by the record's run id, which covers the payments and the part size. So a row
 //! executes only while the record holds, even after a recovery, and all rows that can execute belong
-//! to one division into parts. `journal/payouts-on-records.md` has the argument.
+//! to one division into parts. `journal/product/payouts-on-records.md` has the argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::{ApiError, ErrorCode};

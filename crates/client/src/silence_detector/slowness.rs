@@ -1,5 +1,5 @@
 //! Finds a server that answers, but on a host that is clearly slower than another server's. See
-//! `journal/saturation-on-separate-hosts.md`.
+//! `journal/measurements/saturation-on-separate-hosts.md`.
 //!
 //! A busy connection is probed now and then. If those probes are slow, the server and a few random others are
 //! compared on new connections, so that the client's own uploads, downloads and pauses delay all alike.

@@ -2,7 +2,7 @@
 //!
 //! It moves only leadership, which needs no key and copies no data. Any choice is safe, because a
 //! leader hands over only to a replica that keeps up, and whose host is not slower.
-//! See `journal/load-balancing.md`.
+//! See `journal/product/load-balancing.md`.
 
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,4 @@
-//! Placement that changes while the network runs. See `journal/placement.md`.
+//! Placement that changes while the network runs. See `journal/product/placement.md`.
 //!
 //! A node is on the host whose bundle holds its directory. [`editor`] changes those directories and
 //! publishes them, and [`bundle_server`] hands them to the supervisors. [`apply`] drives both for an

@@ -2,7 +2,7 @@
 //!
 //! A backlog of calls that are each retried after 250 ms causes four refusals a second for each call,
 //! whatever their retry delay says. A call cannot be retried before its refusal arrives, so pacing the
-//! refusals paces the retries. See `journal/overload-bounds-in-time.md`.
+//! refusals paces the retries. See `journal/network/overload-bounds-in-time.md`.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! A slow chain plays no part in that wait. Clients take turns, so the heaviest one's requests wait
 //! longest and are shed first. A refusal costs about as much CPU as a call, and its retry as much again, so
-//! a request waits for as long as its client does. See `journal/overload-bounds-in-time.md`.
+//! a request waits for as long as its client does. See `journal/network/overload-bounds-in-time.md`.
 
 use std::time::Duration;
 

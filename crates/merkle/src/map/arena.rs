@@ -1,7 +1,7 @@
 //! [`Arena`]: the nodes of one trie that are in memory, in one array.
 //!
 //! A large map is bound by cache misses. So a node takes 128 bytes, and holds the hashes of its
-//! children: hashing or recording it reads no other node. See `journal/merkle-map-arena.md`.
+//! children: hashing or recording it reads no other node. See `journal/protocol/merkle-map-arena.md`.
 
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};

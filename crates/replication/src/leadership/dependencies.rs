@@ -1,7 +1,7 @@
 //! Finds out whether a leader lacks a dependency that a peer has.
 //!
 //! A healthy leader sends no probe. One with a symptom probes only the dependencies that could cause it,
-//! in its host's turn. See `journal/probes-on-a-symptom.md`.
+//! in its host's turn. See `journal/replication/probes-on-a-symptom.md`.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};

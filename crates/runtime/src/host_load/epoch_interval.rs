@@ -2,7 +2,7 @@
 //!
 //! An epoch has a fixed cost, so longer intervals free CPU. Queues grow long before the last core is
 //! busy, and a scheduler serves a quiet chain's short tasks first, so no chain's own queue shows when to
-//! do that. One controller therefore serves the host. See `journal/batching-on-host-load.md`.
+//! do that. One controller therefore serves the host. See `journal/chain/batching-on-host-load.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! One measure of a host's speed, which its supervisor takes and all its nodes read.
 //!
 //! The measure lives in one page of shared memory, so reading it is cheap, and an idle node
-//! never wakes for it. See `journal/host-load.md`.
+//! never wakes for it. See `journal/replication/host-load.md`.
 
 mod cpu_counters;
 mod delay;

@@ -3,7 +3,7 @@
 //! An entry is a keyed *fingerprint* and that number. New entries are in memory. Each flush writes
 //! them as an immutable sorted *run*, and advances the merges that turn eight runs into one. A look-up
 //! asks one filter of each run whose range of ids includes its id. A run's fingerprints are short, so the
-//! caller confirms each match against the stored operation. See `journal/transfer-id-index.md`.
+//! caller confirms each match against the stored operation. See `journal/chain/transfer-id-index.md`.
 //!
 //! The *manifest* lists the runs. It is a row of the tables, so it changes atomically with a flush.
 

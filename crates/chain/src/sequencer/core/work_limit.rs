@@ -1,7 +1,7 @@
 //! Bounds the work between the intake and the certificate by the time that it takes.
 //!
 //! Everything behind the intake is served in order, so only a backlog that stays in the intake can be
-//! prioritized or refused. Work is counted in the bytes that it adds to an epoch. See `journal/overload-bounds-in-time.md`.
+//! prioritized or refused. Work is counted in the bytes that it adds to an epoch. See `journal/network/overload-bounds-in-time.md`.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! An exhaustive model check of a bounded three-replica Raft behind the real gate.
 //!
-//! `journal/restart-gate.md` describes the abstractions and records the results.
+//! `journal/replication/restart-gate.md` describes the abstractions and records the results.
 
 mod actions;
 mod group;

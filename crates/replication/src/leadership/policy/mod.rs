@@ -1,5 +1,5 @@
 //! [`LeaderPolicy`]: decides when a working leader offers its leadership to a follower, and when a follower
-//! accepts. It does no IO. See `journal/leadership-follows-speed.md`.
+//! accepts. It does no IO. See `journal/replication/leadership-follows-speed.md`.
 //!
 //! A leader leaves a host that stays clearly slower than a follower's, and returns to a preferred replica
 //! whose host is not slower. A move for speed waits for a minute after any other move.
