@@ -15,6 +15,7 @@ use crate::mock_server::*;
 
 const STALLED_CALL_COUNT: usize = 24;
 const SUBMISSION_COUNT: usize = 30;
+const MAX_MERGE_ATTEMPTS: usize = 10;
 /// Shorter than the spacing of calls while `STALLED_CALL_COUNT` are in flight.
 const SUBMISSION_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -38,14 +39,35 @@ pub async fn stall_calls(
     client
 }
 
-/// Returns the results, which the SDK has verified, and the size of each call to the chain.
+/// Returns the SDK's verified results of submissions of which the gateway has merged some.
+///
+/// The first answer ends the spacing, so they merge only if the first two arrive within it. A pause of this
+/// process can prevent that, and the attempt is then repeated.
+async fn submit_merged_operations(
+    error: Option<ErrorCode>,
+) -> Vec<Result<OperationReceipt, ApiError>> {
+    for _ in 0..MAX_MERGE_ATTEMPTS {
+        let (results, call_sizes) = submit_at_intervals(error).await;
+        assert_eq!(call_sizes.iter().sum::<usize>(), SUBMISSION_COUNT);
+        if call_sizes.len() < SUBMISSION_COUNT {
+            return results;
+        }
+    }
+    panic!("no submissions were merged in {MAX_MERGE_ATTEMPTS} attempts");
+}
+
+/// Returns the results and the size of each call to the chain, which answers with `error` if there is one.
 async fn submit_at_intervals(
-    server: &MockServer,
-    client: &Client,
+    error: Option<ErrorCode>,
 ) -> (Vec<Result<OperationReceipt, ApiError>>, Vec<usize>) {
-    let mut operations = Vec::new();
+    let (server, mut calls) = (&MockServer::start().await, JoinSet::new());
+    let (signer, mut operations) = (server.connect().await, Vec::new());
     for _ in 0..SUBMISSION_COUNT {
-        operations.push(sign_withdrawal(client, 0, &[build_output(2, 5)]).await);
+        operations.push(sign_withdrawal(&signer, 0, &[build_output(2, 5)]).await);
+    }
+    let client = stall_calls(server, &mut calls, 1).await;
+    if let Some(code) = error {
+        server.rewrite_replies(move |_, _| refuse_call(code));
     }
     server.lock_state().requests.clear();
     let submissions = (0..).zip(&operations).map(async |(index, operation)| {
@@ -70,15 +92,10 @@ pub fn list_call_sizes(server: &MockServer) -> Vec<usize> {
 
 #[tokio::test]
 async fn merged_submissions_each_get_their_own_receipt_or_the_error_of_their_call() {
-    let (server, mut calls) = (MockServer::start().await, JoinSet::new());
-    let client = stall_calls(&server, &mut calls, 1).await;
-    let (results, call_sizes) = submit_at_intervals(&server, &client).await;
+    let results = submit_merged_operations(None).await;
     assert!(results.iter().all(Result::is_ok), "{results:?}");
-    assert_eq!(call_sizes.iter().sum::<usize>(), SUBMISSION_COUNT);
-    assert!(call_sizes.len() < SUBMISSION_COUNT, "{call_sizes:?}");
 
-    server.rewrite_replies(|_, _| refuse_call(ErrorCode::InvalidArgument));
-    let (results, _) = submit_at_intervals(&server, &client).await;
+    let results = submit_merged_operations(Some(ErrorCode::InvalidArgument)).await;
     let codes = Vec::from_iter(results.into_iter().map(|result| result.unwrap_err().code));
     assert_eq!(codes, [ErrorCode::InvalidArgument; SUBMISSION_COUNT]);
 }

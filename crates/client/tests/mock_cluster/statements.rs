@@ -10,13 +10,16 @@ use buttonwood_client::*;
 
 use crate::mock_server::*;
 
+/// Just after the mock network's genesis.
+const END_MS: u64 = 1_800_000_000_009;
+
 fn build_debit(id: u64, amount: u128) -> HistoryEntry {
     HistoryEntry {
         id: EntryId(id),
         kind: EntryKind::Sent,
         height: Height(1),
         timestamp_ms: 0,
-        booked_at_ms: 5,
+        booked_at_ms: END_MS - 4,
         source: ChainId(0),
         destination: ChainId(1),
         exit: Some((Position(id), ClaimMode::Manual)),
@@ -37,7 +40,7 @@ async fn read_balances(entries: Vec<HistoryEntry>) -> Result<Vec<u128>, ErrorCod
     let balance = StatementBalance { opening, closing, debit_count: 2, credit_count: 0 };
     let progress = StatementProgress {
         statement: Statement {
-            to_ms: 9,
+            to_ms: END_MS,
             balances: [(TOKEN, balance)].into(),
             ..Default::default()
         },
@@ -49,7 +52,7 @@ async fn read_balances(entries: Vec<HistoryEntry>) -> Result<Vec<u128>, ErrorCod
         [ChainReply::GetStatement(progress), ChainReply::ListStatementEntries(page)].into_iter();
     server.rewrite_replies(move |_, _| Ok(replies.next().unwrap()));
     let (chain, scope) = (ChainId(0), Default::default());
-    let query = StatementQuery { chain, scope, from_ms: 0, to_ms: Some(9) };
+    let query = StatementQuery { chain, scope, from_ms: 0, to_ms: Some(END_MS) };
     let (mut reader, mut balances) = (client.get_statement(query).await.unwrap(), Vec::new());
     while let Some(lines) = reader.read_lines().await.map_err(|error| error.code)? {
         balances.extend(lines.iter().map(|line| line.balance.0));
@@ -66,7 +69,7 @@ async fn missing_repeated_altered_and_late_entries_fail_a_statement() {
         vec![build_debit(1, 3), build_debit(1, 3)],
         vec![build_debit(1, 2), build_debit(2, 5)],
         vec![build_debit(1, 2), build_debit(2, 9)],
-        vec![build_debit(1, 2), HistoryEntry { booked_at_ms: 9, ..build_debit(2, 4) }],
+        vec![build_debit(1, 2), HistoryEntry { booked_at_ms: END_MS, ..build_debit(2, 4) }],
     ] {
         assert_eq!(
             read_balances(entries.clone()).await,
