@@ -52,6 +52,9 @@ idle leaders' moves and the SDK's were tested only in a model and on a mock.
 - **After a zone was cut off, followers found their leaders silent over 2.1 s.** By the code, steal of 25% already lengthens a ping's timeout 3.5 times. One table of silent hosts would shorten that only if
   it ignored steal, and would then depose leaders for a pause of their host. It is not built.
 
+Another model tested on real processes. With three hosts and 12 chains, the p99 was 123 ms without a fault and without a handover, and 202 ms with a gateway's host slowed. A payout of 60,000 rows through a delayed gateway was exact.
+It did not test the idle leaders' moves.
+
 ## H127 was not reproduced
 
 The failed test's faults ran 38 more times on `f8a2e600`, with four or five networks on three cores: 8 times as generated, and 30 times compressed into a third to a fiftieth of their time. No run missed a deadline.

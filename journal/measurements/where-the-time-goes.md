@@ -44,6 +44,16 @@ Virtual machines of 8 cores in three zones 2 ms apart, with 4 or 5 more for the 
 | `peak --chain-count 1000`, 20 s | 204; **416** | 239; 548 | 1,478 | 1,668 | 11.5 |
 | `highest-rate`, 15 s | 411; **1,757** | 1,296; 8,233 | 130 | 159 | 2.9 |
 
+Three alternating runs on one such machine, of `f8a2e600` and of `8d2032b7`. The first run of the latter had the most steal time.
+
+| Scenario | Figure | `f8a2e600` | `8d2032b7` |
+|---|---|---|---|
+| `peak`, 15 s | p99, ms | 162, 183, 158 | **189,** 123, 120 |
+| | The nodes' CPU for a transfer, µs | 1,224, 1,253, 1,198 | 1,215, 1,107, 1,056 |
+| | Written, kB | 11.1, 11.1, 11.1 | 11.5, 11.6, 11.6 |
+| `highest-rate`, 8 s | p99, s | 8.9, 8.7, 7.1 | 2.4, 1.5, 1.5 |
+| | The nodes' CPU for a transfer, µs | 182, 187, 172 | 143, 136, 138 |
+
 | Idle chains | Ready after | Cores | PSS |
 |---|---|---|---|
 | 300 | 2 s | 0.79 | 1.4 GiB |

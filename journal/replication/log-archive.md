@@ -33,6 +33,8 @@ A first comparison, with a network that had no store at all, showed 4% and 10%. 
 `recovery-drill --disaster every-disk` with 15 chains at 750 transfers/s and SeaweedFS lost none of 13,074 acknowledged withdrawals, and every chain settled again 16 s after the kill.
 `--disaster larger-site` with 6 chains at 300 transfers/s lost none of 3,391, and resumed after 11 s.
 
+With 300 chains at `peak`, `--disaster larger-site` passed once; its figures were not kept. `every-disk` has not run at that size.
+
 In a debug build with 6 chains at 200 transfers/s, three chains in turn lost all three replicas to SIGKILL, and their disks, while bases expired every few seconds and the archiver was killed once.
 The archive reached the certified header each time. After `extract-chain`, `rebuild` and `restore`, the benchmark's history check found no violation and no missed deadline.
 
