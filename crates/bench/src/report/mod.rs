@@ -202,8 +202,8 @@ impl Report {
             direct_reply_count: facts.direct_reply_count,
             quarters: compute_quarters(facts, &measurements.resources.resource_samples),
             time_table: TimeTable::compute(facts, &measurements, &latency.by_chain),
+            reads: Reads::compute(facts, measurements.clients.reads_from_s),
             measurements,
-            reads: Reads::compute(facts),
             latency,
         }
     }

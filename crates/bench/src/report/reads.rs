@@ -21,9 +21,10 @@ struct ReadSummary {
 pub(super) struct Reads(BTreeMap<&'static str, ReadSummary>);
 
 impl Reads {
-    pub fn compute(facts: &Facts) -> Self {
+    pub fn compute(facts: &Facts, reads_from_s: u16) -> Self {
         let last_row = facts.transfers[..facts.setup.row_count as usize].last();
         let seconds = last_row.map_or(1.0, |row| f64::from(row.time_ms + 1) / 1000.0);
+        let seconds = (seconds - f64::from(reads_from_s)).max(0.001);
         let summarize = |latencies_us: &[Option<u32>]| {
             let answered_count = latencies_us.iter().flatten().count();
             let latencies = latencies_us.iter().copied().map(Latency::from_microseconds);

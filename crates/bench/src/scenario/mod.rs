@@ -14,7 +14,7 @@ mod workload;
 use anyhow::{Context, ensure};
 
 use crate::trace::Trace;
-pub use workload::Workload;
+pub use workload::{RateStep, Workload};
 
 pub struct Scenario {
     pub name: &'static str,
@@ -38,6 +38,7 @@ const PEAK: Workload = Workload {
     busiest_destination_share: None,
     has_dormant_chains: false,
     shifts_busiest_chain: false,
+    has_surging_source: false,
     is_reversed: false,
     burst_duration_ms: 1_000,
     burst_multiplier: 2.0,
@@ -76,6 +77,7 @@ const SCENARIOS: &[Scenario] = &[
     latency::BUSY_NEIGHBOURS,
     latency::IDLE,
     throughput::ONE_SOURCE,
+    throughput::SURGING_SOURCE,
     throughput::AGING_SOURCE,
     throughput::ONE_DESTINATION,
     throughput::AGING_DESTINATION,
@@ -129,6 +131,10 @@ pub struct GenerateOptions {
     /// Replaces the scaled average rate, in transfers a second.
     #[arg(long)]
     pub rate: Option<f64>,
+    /// Steady rates in turn, such as 5000x10,20000x30, in place of the duration, the rate and the bursts.
+    #[arg(long, value_delimiter = ',', value_name = "RATExSECONDS", conflicts_with_all = ["duration_s", "rate"])]
+    #[serde(default)]
+    pub steps: Vec<RateStep>,
     /// Replaces the scaled number of chains.
     #[arg(long)]
     pub chain_count: Option<u32>,
@@ -158,7 +164,8 @@ pub fn generate_trace(options: &GenerateOptions) -> anyhow::Result<Trace> {
     workload.chain_count = options.chain_count.unwrap_or(workload.chain_count);
     workload.wallet_count = options.wallet_count.unwrap_or(workload.wallet_count);
     workload.token_count = options.token_count.unwrap_or(workload.token_count);
-    let mut trace = workload.generate_trace(*seed)?;
+    workload = workload.apply_steps(&options.steps);
+    let mut trace = workload.generate_trace(*seed, &options.steps)?;
     if let Some(extend_trace) = scenario.extend_trace {
         extend_trace(&mut trace, &workload, *seed);
     }
@@ -221,6 +228,23 @@ mod tests {
             (trace.chain_count, trace.accounts.len(), trace.list_tokens().len()),
             (7, 507, 4)
         );
+    }
+
+    #[test]
+    fn steps_set_each_rate_and_a_surge_comes_from_chain_0() {
+        let steps = ["1000x4", "5000x2", "0x1"].map(|step| step.parse().unwrap()).to_vec();
+        let scenario = "surging-source".into();
+        let options = GenerateOptions { scenario, steps, duration_s: None, ..build_options(1) };
+        let rows = generate_trace(&options).unwrap().transfers;
+        // In hundreds: all rows of a period of 2 s, and those that chain 0 does not send.
+        let count_rows = |period: u32| {
+            let rows = rows.iter().filter(|row| row.time_ms / 2_000 == period);
+            [rows.clone().count() / 100, rows.filter(|row| row.source.0 != 0).count() / 100]
+        };
+        let counts = [0, 1, 2, 3].map(count_rows);
+        let expected_counts = [20, 15, 20, 15, 100, 15, 0, 0];
+        let mut pairs = counts.as_flattened().iter().zip(expected_counts);
+        assert!(pairs.all(|(count, expected)| count.abs_diff(expected) <= 3), "{counts:?}");
     }
 
     #[test]

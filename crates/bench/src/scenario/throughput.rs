@@ -3,7 +3,7 @@
 use super::hosts::LARGE_NETWORK;
 use super::performance::add_windows;
 use super::timeline::Timeline;
-use super::{BURSTY_PEAK, Scenario, Workload};
+use super::{BURSTY_PEAK, PEAK, Scenario, Workload};
 
 /// At 350,000 transfers a second, the last minute follows 100 million.
 const AGING_DURATION_S: u32 = 350;
@@ -17,6 +17,13 @@ pub(super) const ONE_SOURCE: Scenario = Scenario {
         busiest_chain_share: 1.0,
         ..BURSTY_PEAK
     },
+    extend_trace: None,
+};
+
+pub(super) const SURGING_SOURCE: Scenario = Scenario {
+    name: "surging-source",
+    description: "With --steps, chain 0 sends all that exceeds the first step's rate",
+    workload: Workload { has_surging_source: true, busiest_chain_share: 0.0, ..PEAK },
     extend_trace: None,
 };
 

@@ -74,6 +74,15 @@ pub struct ClientOptions {
     /// Makes only these reads [default: all]
     #[arg(long, value_enum, value_delimiter = ',', requires = "reads_per_transfer")]
     pub read_types: Vec<ReadType>,
+    /// Makes no reads before this second of the trace.
+    #[arg(long, default_value_t = 0, requires = "reads_per_transfer")]
+    pub reads_from_s: u16,
+    /// Reads the wallets of the rows' senders, and not those of their recipients.
+    #[arg(long, requires = "reads_per_transfer")]
+    pub read_senders: bool,
+    /// Half of the unary or JSON clients send the rows of chain 0, and the others all other rows.
+    #[arg(long)]
+    pub separate_clients: bool,
     /// Gives every transfer a distinct reference of this many bytes.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_REFERENCE_BYTES as i64))]
     pub reference_bytes: Option<u8>,
@@ -125,8 +134,9 @@ impl SmallClients {
         let urls = if indexes.is_empty() { Vec::new() } else { client.list_gateway_urls() };
         let network = client.get_table().get_network_id();
         let connector = Connector::new(&urls, network, options.client_mode).await?;
+        // With `separate_clients`, even and odd clients send other rows, so both use every gateway.
         let create_client = |index: u32| {
-            SmallClient::new(&connector, index, index as usize % client.get_gateway_count())
+            SmallClient::new(&connector, index, index as usize / 2 % client.get_gateway_count())
         };
         let clients = Vec::from_iter(indexes.into_iter().map(create_client));
         let connects = stream::iter(&clients)

@@ -45,6 +45,9 @@ pub(in crate::load) async fn send_reads(load: &Arc<Load>, rows: &[TransferIndex]
         while get_age_ms(first_recent_index) > RECENT_MS {
             first_recent_index += 1;
         }
+        if get_time_ms(row) < u32::from(options.reads_from_s) * 1_000 {
+            continue;
+        }
         let due_at = load.wait_for_row(row).await;
         due_count += options.reads_per_transfer;
         while due_count >= 1.0 {
@@ -75,7 +78,8 @@ async fn run_read(
     permit: Option<OwnedSemaphorePermit>,
 ) {
     let row = load.get_client().get_table().get_transfer(index);
-    let account = if rand::random() { row.sender } else { row.recipient };
+    let reads_sender = load.small_clients.options.read_senders || rand::random();
+    let account = if reads_sender { row.sender } else { row.recipient };
     let caller =
         Caller::new(&load.small_clients, load.get_client(), rand::random::<u32>() as usize);
     let attempt = async || match read_type {

@@ -23,7 +23,16 @@ pub(in crate::load) async fn send_rows(load: &Arc<Load>, rows: &[TransferIndex])
 
 async fn settle_row(load: Arc<Load>, index: TransferIndex) {
     let (client, recorder) = (load.get_client(), load.get_recorder());
-    let caller = Caller::new(&load.small_clients, client, index as usize);
+    let client_number = match load.small_clients.options.separate_clients {
+        true => {
+            // An even count keeps the parity.
+            let count = (load.small_clients.clients.len() & !1).max(2);
+            let is_other_chain = client.get_table().get_transfer(index).source.0 != 0;
+            (index as usize * 2 + usize::from(is_other_chain)) % count
+        }
+        false => index as usize,
+    };
+    let caller = Caller::new(&load.small_clients, client, client_number);
     load.probe_targets.set_sent_row(index);
     // Each step is boxed, so that the task needs the memory of only one call at a time.
     let (result, is_settled) = match Box::pin(submit_row(&load, &caller, index)).await {
