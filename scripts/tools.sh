@@ -16,6 +16,9 @@ report_missing_seaweedfs() {
 }
 install_tool seaweedfs report_missing_seaweedfs weed version
 
+install_nextest_from_source() { cargo install --quiet --locked --root "$tools_directory/cargo-nextest" cargo-nextest; }
+install_tool cargo-nextest install_nextest_from_source cargo nextest show-config version
+
 install_tool curl "install_debian_packages curl" curl --version
 install_tool xz "install_debian_packages xz-utils" xz --version
 install_tool libxml2 "install_debian_packages libxml2-utils" xmllint --version
