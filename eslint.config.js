@@ -22,7 +22,7 @@ export default defineConfig(
     },
   },
   {
-    files: ["reproductions/**"],
+    files: ["system-tests/**"],
     extends: [typescript.configs.disableTypeChecked],
     rules: {
       "@typescript-eslint/no-unused-vars": [

@@ -1,7 +1,7 @@
 # Final errors from an outdated registry
 
 Independent testers, all models, found on 71e131e that a sequencer which had missed the operator's push refused a withdrawal for good: to a reopened
-chain (`chain/reopened_destination_refused.py`, `history/reopened_chain_refused.py`), or within a raised quota (`history/raised_quota_refused.py`).
+chain (`api/reopened_destination_refused.py`, `api/reopened_chain_refused.py`), or within a raised quota (`api/raised_quota_refused.py`).
 
 **Cause.** The sequencer fetched the registry only before it called a destination unknown.
 
@@ -13,7 +13,7 @@ chain (`chain/reopened_destination_refused.py`, `history/reopened_chain_refused.
 
 ## An id that was refused with a longer lifetime
 
-`leads/refused_id_cannot_be_paid_again.py` had another cause: clients ignored the time up to which a refusal is recorded, so a funded wallet got the old error.
+`api/refused_id_cannot_be_paid_again.py` had another cause: clients ignored the time up to which a refusal is recorded, so a funded wallet got the old error.
 
 **Fix.** Both SDKs read that time from the error, and sign the id later next time. `transfer --id`, payouts and Rust's `withdraw`, `transfer` and `issue_token` do so at once.
 They read the message, which release 0.2.0's nodes send too.

@@ -1,6 +1,6 @@
 # Waits used health checks of any age
 
-**Found by** an independent tester, a model, with `placement/wait_succeeds_while_stopped.py` and `placement/stale_health_check.py`.
+**Found by** an independent tester, a model, with `deployment/wait_succeeds_while_stopped.py` and `deployment/stale_health_check.py`.
 
 **Symptom.** While one relayer was paused, `deploy wait` exited 0 although two of three hosts had been dead for 30 s. `deploy apply`
 restarted a host beside one that had been dead for 15 s, which stopped settlement.

@@ -1,6 +1,6 @@
 # A chain that was cut off during a recovery serves a lost credit
 
-An independent tester, a model, showed it on 71e131e with `known/member_serves_lost_credits.py`. A member's hosts were partitioned until
+An independent tester, a model, showed it on 71e131e with `recovery/member_serves_lost_credits.py`. A member's hosts were partitioned until
 `accept-loss` had returned. For up to 1 s afterwards, `IsClaimed`, `ListHistory` and `Claim` showed a credit from after the cut.
 
 **Cause.** A read confirmed only the sequencer's quorum. `accept-loss` cannot wait for a member, so nothing bounded how long a
@@ -15,7 +15,7 @@ because its outage would end all reads, including those of claim proofs. The tes
 **Cost.** A read of a chain without a certificate in the last 2 s takes one more call, and 300 ms more while the aggregator is down. A chain that
 reaches neither the aggregator nor a gateway answers `UNAVAILABLE`. Speed was not measured.
 
-**A gap.** One gateway that had missed the push still renewed the lease (`known/stale_gateway_renews_history_lease.py`). The lease now needs half of the gateways, and `accept-loss`
+**A gap.** One gateway that had missed the push still renewed the lease (`recovery/stale_gateway_renews_history_lease.py`). The lease now needs half of the gateways, and `accept-loss`
 a majority, so the two sets intersect. Without the aggregator, a chain that reaches fewer answers `UNAVAILABLE`. The test is `a_chain_that_is_cut_off_together_with_a_gateway_serves_no_lost_receipt`.
 
 **`--force`** skipped that majority, and the script with `--force` then read the lost credit. The command now needs it whenever a chain's replica is unreached. It exits with 4 until

@@ -1,6 +1,6 @@
 # A fast clock at `deploy generate` put checkpoint time ahead
 
-**Found by** an independent tester, a model: `hub/genesis_clock_ahead.py`.
+**Found by** an independent tester, a model: `deployment/genesis_clock_ahead.py`.
 
 **How it showed.** Checkpoint time was a day ahead of three correct aggregator clocks, and could only slew back by 1%.
 

@@ -1,6 +1,6 @@
 # A2: a deposed sequencer refused an acknowledged claim
 
-**Found by** two independent testers, which were models: `history/stale_policy_refusal.py` and `chain/deposed_sequencer_refuses_claimed_exit.py`.
+**Found by** two independent testers, which were models: `api/stale_policy_refusal.py` and `api/deposed_sequencer_refuses_claimed_exit.py`.
 
 **Symptom.** A sequencer was cut off, its successor unblocked a source and credited a claim, and the old one answered the repeated claim with a final `REFUSED_BY_POLICY`.
 

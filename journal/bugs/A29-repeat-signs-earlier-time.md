@@ -1,6 +1,6 @@
 # A29: a repeat signed an earlier time than the interrupted run
 
-**Found by** an independent tester, a model (`cli/repeat_signs_earlier_time.py`). `transfer --id` exited 3, and the first run's delayed signing then settled.
+**Found by** an independent tester, a model (`clients/repeat_signs_earlier_time.py`). `transfer --id` exited 3, and the first run's delayed signing then settled.
 
 **Cause.** A client signed with a checkpoint's time plus the time since it read that. Of two processes that read one checkpoint, the second could choose the earlier time, so its
 recorded refusal did not cover the first signing.

@@ -1,6 +1,6 @@
 # A30: the Rust stream hid a recovery
 
-**Found by** an independent tester, a model (`cli/stream_resumes_across_recovery.py`). After a recovery, `stream credits` exited 4 and advised resuming above a certified credit.
+**Found by** an independent tester, a model (`api/stream_resumes_across_recovery.py`). After a recovery, `stream credits` exited 4 and advised resuming above a certified credit.
 
 **Cause.** An epoch that did not extend the previous one was a retriable `INVALID_RESPONSE`. A22 and A28 had fixed only TypeScript.
 

@@ -1,6 +1,6 @@
 # A31: a repeat said that a settled output waited for a claim
 
-**Found by** an independent tester, a model (`sdk/repeat_reports_settled_as_waiting.mjs`), with the destination stopped.
+**Found by** an independent tester, a model (`clients/repeat_reports_settled_as_waiting.mjs`), with the destination stopped.
 
 **Cause.** If the status could not be read, `transfer` printed what follows from the receipt alone as the current state.
 

@@ -1,6 +1,6 @@
 # A33: a stale gateway lists a settled transfer
 
-**Found by** an independent tester, a model, with `history/stale_gateway_lists_settled_transfer.py`.
+**Found by** an independent tester, a model, with `api/stale_gateway_lists_settled_transfer.py`.
 
 A sender's listing took a destination for closed by the cached registry. It now confirms the registry first, and also for a destination that it does not know.
 

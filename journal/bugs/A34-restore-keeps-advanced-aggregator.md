@@ -1,6 +1,6 @@
 # `host restore` kept an aggregator that had run on since its restore
 
-**Found by** an independent tester, a model, with `leads/host_restore_keeps_advanced_aggregator.py`.
+**Found by** an independent tester, a model, with `recovery/host_restore_keeps_advanced_aggregator.py`.
 
 **Symptom.** In a second recovery from one backup, `host restore` printed cut 5, and `accept-loss` accepted cut 56.
 
@@ -10,7 +10,7 @@
 
 **What failed.** Without the condition on the key, it also refused the [late restore of a chain](H23-accepted-backup-refused.md) on that host after `accept-loss`. There the printed cut is right.
 
-A first version also kept a replica that had lost its log, and with it that record (`leads/host_restore_keeps_aggregator_without_log.py`, by another tester). A replica that has neither caught up nor
+A first version also kept a replica that had lost its log, and with it that record (`recovery/host_restore_keeps_aggregator_without_log.py`, by another tester). A replica that has neither caught up nor
 the marker of a restore now counts as advanced.
 
 **Cost.** A late restore while a key waits for an ordinary rotation restores the chains, but exits with `DATA_EXISTS`.

@@ -1,6 +1,6 @@
 # A35: a final error during a rotation of the operator's key
 
-**Found by** an independent tester, a model (`cli/repeat_during_operator_rotation.py`). The repeat of an executed transfer exited 2.
+**Found by** an independent tester, a model (`keys/repeat_during_operator_rotation.py`). The repeat of an executed transfer exited 2.
 
 **Cause.** An honest gateway briefly offers the new registry with its old record. The Rust SDK took that for a certificate that can never be trusted.
 

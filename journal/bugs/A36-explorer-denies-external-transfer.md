@@ -1,6 +1,6 @@
 # A36: the explorer denied a transfer from an external chain
 
-**Found by** an independent tester, a model (`sdk/explorer_denies_external_transfer.mjs`). It said that no chain has a settled transfer, and that a wallet has no unclaimed one.
+**Found by** an independent tester, a model (`clients/explorer_denies_external_transfer.mjs`). It said that no chain has a settled transfer, and that a wallet has no unclaimed one.
 
 **Cause.** A chain that runs other software serves no search, so gateways skip it. The pages spoke of all chains.
 

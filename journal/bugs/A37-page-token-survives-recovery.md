@@ -1,6 +1,6 @@
 # A37: a page token survives a recovery
 
-**Found by** an independent tester, a model, with `cli/history_follower_skips_after_recovery.py`.
+**Found by** an independent tester, a model, with `api/history_follower_skips_after_recovery.py`.
 
 A client that followed a wallet with a token from before a recovery skipped certified entries without an error. The token named a height and an index, which the new history reuses.
 
@@ -22,5 +22,5 @@ A short `next_page_token` of an earlier release that names no entry, which only 
 **Tests.** `check_history_tokens` in `listings.rs`, and `check_recorded_tokens` in `formats/upgrade.rs`. The upgrade tests compared tokens for equality. They now require
 that a new token starts with the released one, and that both give the same page.
 
-**Open.** `cli/short_history_token_after_recovery.py` is the expected failure of the first limit. Both histories issue the same 8 bytes, so no gateway can tell them apart.
+**Open.** `api/short_history_token_after_recovery.py` is the expected failure of the first limit. Both histories issue the same 8 bytes, so no gateway can tell them apart.
 Refusing every short token in a network that has had a recovery was rejected: released clients could then never follow a wallet there again.

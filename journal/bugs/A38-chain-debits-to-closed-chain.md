@@ -1,6 +1,6 @@
 # A38: a chain debits a withdrawal to a closed chain
 
-**Found by** an independent tester, a model, with `history/closed_chain_debited.py`.
+**Found by** an independent tester, a model, with `api/closed_chain_debited.py`.
 
 At the fixed cadence, a chain that `close-chain` did not reach learned of the change only with its next certificate, and debited withdrawals until then.
 

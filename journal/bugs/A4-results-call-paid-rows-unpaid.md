@@ -20,7 +20,7 @@ others with the same results file from paying.
 
 ## A killed run's operation
 
-A dry run still called a row `unpaid` while a killed run's signing of it was valid. `cli/payout_unpaid_row_executes.py` delays that signing, and the row is then paid.
+A dry run still called a row `unpaid` while a killed run's signing of it was valid. `payouts/payout_unpaid_row_executes.py` delays that signing, and the row is then paid.
 
 | Option | Result |
 |---|---|
@@ -38,8 +38,8 @@ the source's certified time on. If one exists, rows without a receipt are `unkno
 
 ## A payout that release 0.2.0 started
 
-A developer, a model, checked these, and two independent testers, models, found the same (`leads/earlier_payout_reported_unpaid.py`). Their executed rows were always found, since the ids are unchanged. But a killed run's signing has no marker, so a dry run called its row `unpaid` while it could execute.
-`cli/payout_unpaid_row_executes.py` showed that with 0.2.0's executable as its first run.
+A developer, a model, checked these, and two independent testers, models, found the same (`upgrades/earlier_payout_reported_unpaid.py`). Their executed rows were always found, since the ids are unchanged. But a killed run's signing has no marker, so a dry run called its row `unpaid` while it could execute.
+`payouts/payout_unpaid_row_executes.py` showed that with 0.2.0's executable as its first run.
 
 Now, if the payout's last executed operation has no marker, its other rows are `unknown` for 6 minutes: that release's lifetime, and a minute for the certification that precedes the signing.
 So is a payout of this release that was killed before its first marker.

@@ -1,6 +1,6 @@
 # An operation executed after its true expiry
 
-**Found by** an independent tester, a model: `known/suspended_aggregator_expiry.py` and `known/disagreeing_clocks_expiry.py`.
+**Found by** an independent tester, a model: `api/suspended_aggregator_expiry.py` and `api/disagreeing_clocks_expiry.py`.
 
 **How it showed.** Operations that were first sent 19 and 25 s after their expiry got receipts: after a suspension of the aggregator's machines, and after an outage with clocks 2 s apart.
 

@@ -13,7 +13,7 @@ otherwise waited for as long as the outage had lasted.
 **What failed.** The first draft used the later of two clocks whenever the earlier differed from checkpoint time. That stopped operations while checkpoint time was
 10 s ahead, and it forgot a suspension once the time had slewed to the slow clock.
 
-**Not shown on real processes.** `known/suspended_aggregator_expiry.py` without its wait of 4 s got `EXPIRED` from the unfixed build in 3 of 3 runs.
+**Not shown on real processes.** `api/suspended_aggregator_expiry.py` without its wait of 4 s got `EXPIRED` from the unfixed build in 3 of 3 runs.
 
 **Cost.** After a jump of the leader's wall clock, checkpoints wait for one round of samples: up to 2 s beside a silent replica.
 

@@ -1,6 +1,6 @@
 # A55: a retry signed an earlier time
 
-**Found by** an independent tester, a model (`sdk/second_worker_signs_earlier_time.mjs`). **Narrowed from 60 s to 1 s, and open.**
+**Found by** an independent tester, a model (`clients/second_worker_signs_earlier_time.mjs`). **Narrowed from 60 s to 1 s, and open.**
 
 A long-running client signed a retry with an earlier `valid_until_ms` than another client's first attempt. The retry got a final error, and the id then settled. With `--funded`, a funded wallet's retry got the old refusal.
 
@@ -17,7 +17,7 @@ So at least one of any two signings must take a round trip, and no client knows 
 
 | | Reading of up to 1 s | A read for each signing |
 |---|---|---|
-| `sdk/immediate_retry_signs_earlier_time.mjs` | Fails | Passes |
+| `clients/immediate_retry_signs_earlier_time.mjs` | Fails | Passes |
 | A loop signs 4,000 given ids | 1.1 s | 406 s, because a gateway spaces its reads by 100 ms |
 | `submitBatch` of those | 4,000 receipts | 2,949 receipts and **1,051 `EXPIRED`** |
 | A signs an id twice, and then B | B's time is 1 ms earlier | The same |
@@ -32,6 +32,6 @@ So it breaks a program that follows the documents of 0.2.0, and still leaves a c
 
 **Cost.** A client that signs given ids makes up to one `GetNetworkInfo` a second, and a signing may wait for it. While the aggregator is down, such a signing fails as retriable at once instead of after a minute.
 
-**Open.** A retry that is signed within 1 s of the other client's signing: `sdk/immediate_retry_signs_earlier_time.mjs` is its expected failure. A client's second signing from one checkpoint is also 1 ms later than another client's first.
+**Open.** A retry that is signed within 1 s of the other client's signing: `clients/immediate_retry_signs_earlier_time.mjs` is its expected failure. A client's second signing from one checkpoint is also 1 ms later than another client's first.
 
 **Tests.** `a_running_client_signs_a_retry_with_no_earlier_time_than_another_client`, and its namesake in TypeScript. Both failed without the fix.

@@ -1,6 +1,6 @@
 # A repeated `replace-host` ignored a corrected argument
 
-**Found by** an independent tester, a model, with `leads/replace_host_ignores_arguments.py`.
+**Found by** an independent tester, a model, with `deployment/replace_host_ignores_arguments.py`.
 
 **Symptom.** The command was repeated with another `--public-address`. It exited with 0 as a repeat, and changed nothing.
 

@@ -1,7 +1,7 @@
 # A60: a paused or closed chain hid a recovery from streams
 
-**Found by** an independent tester, a model. The deposit feed kept a void deposit, and `stream` reported nothing (`sdk/closed_chain_hides_recovery.mjs`). A feed whose last line had no hash
-never resumed (`sdk/feed_cannot_resume_on_closed_chain.mjs`).
+**Found by** an independent tester, a model. The deposit feed kept a void deposit, and `stream` reported nothing (`clients/closed_chain_hides_recovery.mjs`). A feed whose last line had no hash
+never resumed (`clients/feed_cannot_resume_on_closed_chain.mjs`).
 
 **Cause.** The checks of [A28](A28-feed-misses-recovery.md) and [A30](A30-rust-stream-misses-recovery.md) asked the chain for its latest certificate. A paused chain waits for that of an epoch which the aggregator refuses.
 

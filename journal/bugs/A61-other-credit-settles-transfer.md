@@ -1,6 +1,6 @@
 # A61: another payment's credit settled a transfer
 
-**Found by** an independent tester, a model (`cli/transfer_accepts_other_credit.py`). `transfer` waited for its credit across a recovery, and another sender's exit reused the position.
+**Found by** an independent tester, a model (`clients/transfer_accepts_other_credit.py`). `transfer` waited for its credit across a recovery, and another sender's exit reused the position.
 It exited 0 with the stage `settled`, and its recipient held nothing.
 
 **Cause.** Rust's `wait_for_credit` compared only the source, position and destination. TypeScript's `waitForSettlement` compared the sender, id and position, but not the payment.

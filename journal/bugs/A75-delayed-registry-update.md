@@ -1,6 +1,6 @@
 # A75: a failed command's update reversed a later command
 
-**Suspected by** an independent tester, a model. It showed with `leads/delayed_registry_update.py`.
+**Suspected by** an independent tester, a model. It showed with `keys/delayed_registry_update.py`.
 
 **Symptom.** `pause-chain` exited 4 while a proxy held its request. `resume-chain` then exited 0, the request arrived, and the chain was paused.
 

@@ -1,6 +1,6 @@
 # A8: a listing omitted items and looked complete
 
-**Found by** three independent testers, which were models: `chain/page_token_applied_to_other_chain.py`, `sdk/other_chain_page_token.mjs` and `known/stale_registry_search.py`.
+**Found by** three independent testers, which were models: `api/page_token_applied_to_other_chain.py`, `clients/other_chain_page_token.mjs` and `api/stale_registry_search.py`.
 
 **Symptom.** A page that was repeated with `other_chain` had 20 of 120 transfers. A gateway that had missed an admission, and reached no aggregator, returned an empty last page for a certified transfer.
 

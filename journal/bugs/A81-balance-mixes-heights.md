@@ -1,6 +1,6 @@
 # A81: `balance` printed balances of several heights as one
 
-**Found by** an independent tester, a model (`cli/balance_mixes_heights.py`). With 10,001 addresses and a concurrent transfer, two wallets that held 100 together were printed as 100 each, with exit code 0.
+**Found by** an independent tester, a model (`clients/balance_mixes_heights.py`). With 10,001 addresses and a concurrent transfer, two wallets that held 100 together were printed as 100 each, with exit code 0.
 
 **Cause.** After any `REQUEST_TOO_LARGE`, the command read each wallet in pages, and printed the last page's height.
 

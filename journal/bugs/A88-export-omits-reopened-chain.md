@@ -1,6 +1,6 @@
 # A88: an export named a reopened chain nowhere
 
-**Found by** an independent tester, a model, with `cli/export_omits_reopened_chain.py`.
+**Found by** an independent tester, a model, with `audit/export_omits_reopened_chain.py`.
 
 **Symptom.** `export --all-chains` exited 0 without a chain, and listed it in neither `closed_chains` nor `failed_chains`. `reconcile` then exited 8, so no audit passed wrongly.
 

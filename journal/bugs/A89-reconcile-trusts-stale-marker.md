@@ -1,6 +1,6 @@
 # A89: `reconcile` balanced without the export of a chain that had run
 
-**Found by** an independent tester, a model, with `cli/reconcile_trusts_stale_marker.py`. [The fix of H45](H45-unstarted-member-blocks-reconcile.md) had caused it.
+**Found by** an independent tester, a model, with `audit/reconcile_trusts_stale_marker.py`. [The fix of H45](H45-unstarted-member-blocks-reconcile.md) had caused it.
 
 **Symptom.** A directory kept a member's `.pending` file with height 0. The member then credited, minted and was closed. `reconcile` said `balanced`, and called its credit `in_flight`.
 

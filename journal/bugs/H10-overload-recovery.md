@@ -1,6 +1,6 @@
 # H10: a network does not recover from an overload while clients retry
 
-**Found by** an independent tester, a model, with `stress/overload_recovery.py`. **Open.**
+**Found by** an independent tester, a model, with `isolation/overload_recovery.py`. **Open.**
 
 After 60 s at 1.4 times its capacity, a network on one core settled a fraction of that. Each gateway got 0.03 cores beside 90 replicas, and leaders handed over for lack of gateways.
 With the gateways on another core, that took 3 times the capacity, for a cause that is not traced.

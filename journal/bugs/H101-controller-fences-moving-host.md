@@ -1,6 +1,6 @@
 # H101: the controller shuts out a running host before its move
 
-**Found by** an independent tester, a model, with `leads/controller_fences_moving_host.py`. **Open.**
+**Found by** an independent tester, a model, with `deployment/controller_fences_moving_host.py`. **Open.**
 
 **Symptom.** A controller runs, and `replace-host` is used for a host that still runs. Another host restarts before the new machine starts. Its replicas wait at the gate, and chains are `UNAVAILABLE` until that start.
 

@@ -1,6 +1,6 @@
 # H108: unread streams stall a proxy's connection
 
-**Found by** a model that read the gateway's HTTP/2 settings (R20). A developer, a model, reproduced it. **Open.** `sdk/unread_streams_stall_proxy_connection.mjs` is its expected failure.
+**Found by** a model that read the gateway's HTTP/2 settings (R20). A developer, a model, reproduced it. **Open.** `isolation/unread_streams_stall_proxy_connection.mjs` is its expected failure.
 
 With nine unread `SubmitStream`s on one connection, a further call on it got no answer in 5 s. With eight it did. Another connection was answered in 1 ms, and this one as soon as the streams were cancelled.
 Behind a proxy that multiplexes its clients onto one connection, one client can thus stall the others.

@@ -6,8 +6,8 @@
 |---|---|---|
 | `storage/bad_sector_never_repaired.py` | The kernel reads a page before a partial write, so each repair failed | An unreadable page is first overwritten whole |
 | `storage/rebuild_copies_whole_archive.py` | A store that did not open offered no archive, and failed imports stayed | The archive's bounds are found from its blocks. A failed import is removed at once. |
-| `storage/zeroed_identity_prevents_start.py`, `reports/unreadable_identity_prevents_start.py` | Neither counted as damage | Both are rewritten, as is a flipped version digit. An unreadable `state/current` causes a rebuild. |
-| `reports/stray_file_stops_replicas.py` | `lsm-tree` refuses a foreign name among its tables | A start moves it to the parent directory |
+| `storage/zeroed_identity_prevents_start.py`, `storage/unreadable_identity_prevents_start.py` | Neither counted as damage | Both are rewritten, as is a flipped version digit. An unreadable `state/current` causes a rebuild. |
+| `storage/stray_file_stops_replicas.py` | `lsm-tree` refuses a foreign name among its tables | A start moves it to the parent directory |
 | `storage/garbled_identity_prevents_start.py` | The first fix compared a count of characters with one of bytes | Each byte is one character |
 | `storage/recreated_stray_directory.py` | The first fix reused the target's name | The name has the inode number |
 

@@ -1,6 +1,6 @@
 # H115: a lowered quota leaves admitted exits to manual claims
 
-**Found by** an independent tester, a model, with `history/lowered_quota_strands_transfers.py`. **Open.**
+**Found by** an independent tester, a model, with `delivery/lowered_quota_strands_transfers.py`. **Open.**
 
 At the fixed cadence, a sequencer had admitted 300 exits when the operator lowered the burst to 200. The whole epoch was certified over quota, so its 30 automatic transfers
 waited for manual claims, and `status --check` passed. No money is lost.

@@ -1,6 +1,6 @@
 # H116: a closed chain stops answering repeats
 
-**Found by** an independent tester, a model, with `sdk/closed_chain_refuses_repeats.mjs`. **Open.**
+**Found by** an independent tester, a model, with `api/closed_chain_refuses_repeats.mjs`. **Open.**
 
 **Symptom.** About a minute after `close-chain`, TypeScript's `submit` of an executed operation, `claimExit` and `buttonwood claim` of a credited exit get `CHAIN_STOPPED` or `OVERLOADED`
 instead of the first receipt. The errors are retriable, and nothing is lost.

@@ -1,6 +1,6 @@
 # H117: clients reject the registry after a recovery that lost a change
 
-**Found by** an independent tester, a model, with `cli/feed_hangs_after_lost_registry_change.py`. **Fixed in the deposit feed, open in the SDKs.**
+**Found by** an independent tester, a model, with `clients/feed_hangs_after_lost_registry_change.py`. **Fixed in the deposit feed, open in the SDKs.**
 
 **Symptom.** The operator recovers from a copy of `deployment` that lacks a registry change which a running client has read. The deposit feed then repeated the retriable
 `INVALID_RESPONSE` "registry entry 1 has changed" for ever, and never reported that a deposit in its journal was void.
@@ -20,4 +20,4 @@ raised before any signature is checked.
 **Still open.** Any other long-lived client gets the retriable error until it connects again; by reading, Rust's too. No fix was built. A final error would be wrong for an operation, whose outcome is unknown,
 and accepting the new entries needs a rule that tells a recovery from a replay of the discarded registry. The bug was found too late to design and test that.
 
-**Expected failure.** `sdk/client_rejects_recovered_registry.mjs`, in CI.
+**Expected failure.** `clients/client_rejects_recovered_registry.mjs`, in CI.

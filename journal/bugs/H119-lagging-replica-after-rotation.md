@@ -1,6 +1,6 @@
 # H119: after a key rotation, a lagging replica stops its group at the upgrade
 
-**Found by** an independent tester, a model, with `leads/lagging_replica_after_rotation.py --recovery`. **Open.**
+**Found by** an independent tester, a model, with `upgrades/lagging_replica_after_rotation.py --recovery`. **Open.**
 
 **Symptom.** Release 0.2.0 had rotated the aggregator's key. A recovery from its backup, beside a survivor that was 25 s behind that backup, left each chain `diverged`, and `accept-loss` exited 4.
 

@@ -1,6 +1,6 @@
 # H14: a credit window capped a pair of chains at the fixed cadence
 
-**Found by** an independent tester, a model, with `hub/fixed_cadence_window.py`: 25 s after a load of 6,000 exits a second, 100,000 of 360,000 were still uncredited.
+**Found by** an independent tester, a model, with `delivery/fixed_cadence_window.py`: 25 s after a load of 6,000 exits a second, 100,000 of 360,000 were still uncredited.
 
 **Cause.** Credit returns with the destination's commit, which came once in 10 s, and a window holds about one second of quota.
 

@@ -1,6 +1,6 @@
 # H15: one fast clock beside a dead aggregator replica stopped all operations
 
-**Found by** an independent tester, a model, with `known/clock_ahead_stops_operations.py`.
+**Found by** an independent tester, a model, with `replication/clock_ahead_stops_operations.py`.
 
 **Cause.** A new leader discarded its samples and asked again. With two clocks that disagree it had to assume the later, so every operation might have expired.
 

@@ -1,6 +1,6 @@
 # H15: a node without a rotation of the operator's key could not rejoin
 
-**Found by** independent testers, which were models: for a wiped host with `placement/lost_disk_after_rotation.py`, and for a member after a recovery with `leads/restored_member_cannot_rejoin.py`.
+**Found by** independent testers, which were models: for a wiped host with `keys/lost_disk_after_rotation.py`, and for a member after a recovery with `recovery/restored_member_cannot_rejoin.py`.
 
 **Cause.** The node knew only addresses that had been replaced, and refused their replacements' records, which a later key had signed.
 

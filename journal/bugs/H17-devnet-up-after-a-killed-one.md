@@ -1,6 +1,6 @@
 # H17: `devnet up` failed after a killed one
 
-**Found by** an independent tester, a model (`cli/devnet_up_after_kill.py`). It waited 120 s for no nodes.
+**Found by** an independent tester, a model (`clients/devnet_up_after_kill.py`). It waited 120 s for no nodes.
 
 **Cause.** The killed command's supervisor still held the lock, so the second command only waited for that one's nodes.
 

@@ -1,6 +1,6 @@
 # A slow member kept a backup from ending
 
-**Found by** an independent tester, a model, with `stress/slow_member_stalls_backup.py`.
+**Found by** an independent tester, a model, with `recovery/slow_member_stalls_backup.py`.
 
 **Cause.** The member's log grew faster than its link sent it. Its stream was never idle, and the cut and every deadline waited for that.
 

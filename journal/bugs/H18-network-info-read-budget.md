@@ -1,6 +1,6 @@
 # H18: GetNetworkInfo uses a replica's read budget
 
-**Found by** an independent tester, a model, with `hub/network_info_read_budget.py`.
+**Found by** an independent tester, a model, with `isolation/network_info_read_budget.py`.
 
 With 300 chains a status costs 154 of a replica's 1,000 read units a second, and its port fetched ten a second. It now spaces them by 1 ms for each chain.
 

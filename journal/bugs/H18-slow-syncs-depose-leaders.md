@@ -1,6 +1,6 @@
 # Equally slow disks deposed leaders
 
-**Found by** an independent tester, a model, with `storage/slow_syncs_depose_leader.py`: 63 to 73 leaders were replaced as silent in 8 stalls of all three disks.
+**Found by** an independent tester, a model, with `replication/slow_syncs_depose_leader.py`: 63 to 73 leaders were replaced as silent in 8 stalls of all three disks.
 
 **Cause.** The kernel started an io_uring write on Raft's thread, and waited there for ext4's journal. The thread answered no ping meanwhile.
 

@@ -7,4 +7,4 @@ An independent tester, a model, sent it many tokens that lie deep in its balance
 **Fix.** It measures the witness first, with room for retirement proofs. If that is too large, it replays its journal and halves the claims.
 A journal that already has such an input stays stopped.
 
-**Test.** Only `reproductions/sdk/example_chain_oversized_witness.mjs`.
+**Test.** Only `system-tests/delivery/example_chain_oversized_witness.mjs`.

@@ -1,6 +1,6 @@
 # `host restore` refused the backup whose cut was accepted
 
-**Found by** an independent tester, a model: `leads/member_restore_refused_after_replacement.py`.
+**Found by** an independent tester, a model: `recovery/member_restore_refused_after_replacement.py`.
 
 **How it showed.** After `accept-loss`, a member with the current registry got "use a later backup" on every host, and none existed.
 

@@ -1,6 +1,6 @@
 # Hosts that left the topology were forgotten too early
 
-**Found by** an independent tester, a model, with `placement/failed_apply_disables_rebuilds.py` and `placement/removed_host_added_again.py`.
+**Found by** an independent tester, a model, with `deployment/failed_apply_disables_rebuilds.py` and `deployment/removed_host_added_again.py`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

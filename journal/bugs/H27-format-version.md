@@ -1,6 +1,6 @@
 # An earlier release opened newer data
 
-**Found by** an independent tester, a model, with `leads/released_node_opens_upgraded_data.py`.
+**Found by** an independent tester, a model, with `upgrades/released_node_opens_upgraded_data.py`.
 
 **Symptom.** Replicas of 0.1.0 panicked in a loop on data that 0.2.0 had written, instead of refusing it.
 

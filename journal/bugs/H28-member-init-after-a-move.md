@@ -1,6 +1,6 @@
 # `member init` failed once the aggregator's leader had moved
 
-**Found by** an independent tester, a model, with `placement/member_init_after_host_replacement.py`.
+**Found by** an independent tester, a model, with `deployment/member_init_after_host_replacement.py`.
 
 **Symptom.** The command exited 4 with "not the leader", while its chain settled.
 

@@ -1,6 +1,6 @@
 # H29: a large policy starved a held exit
 
-**Found by** an independent tester, a model, with `hub/large_policy_refetches_spam.py`.
+**Found by** an independent tester, a model, with `delivery/large_policy_refetches_spam.py`.
 
 With 4,097 accepted tokens, a chain fetched 16 to 19 MB in 30 s without a new exit, and did not credit an exit that its policy had come to allow. Above 4,096 tokens the delivery filter accepted
 every token, so each rescan spent its window on the same refused exits.

@@ -1,6 +1,6 @@
 # A crashed follower with a slow disk stays behind the gate
 
-**Found by** an independent tester, a model, with `reports/follower_watermark_ahead_of_log.py`.
+**Found by** an independent tester, a model, with `replication/follower_watermark_ahead_of_log.py`.
 
 **Symptom.** A supervised follower with slow syncs was killed as its leader's host died. It had lost nothing that it had
 acknowledged, but waited for the dead host. For the aggregator, that stopped the network.

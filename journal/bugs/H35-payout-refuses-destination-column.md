@@ -11,7 +11,7 @@ Under a header that names neither side, such a column is still refused. It has b
 
 ## Ordinary cells
 
-A second tester, a model, showed that judging columns by their contents refused files that 0.2.0 accepts (`cli/payout_refuses_ordinary_columns.py`).
+A second tester, a model, showed that judging columns by their contents refused files that 0.2.0 accepts (`payouts/payout_refuses_ordinary_columns.py`).
 Any three or four capitals counted as a currency, `9:30` as a token id, and `0.00` as a chain.
 
 Now only a listed token, a common currency code or an id that is no time counts. A column that has the symbol of `--token` in one row must have that token in every row, which covers

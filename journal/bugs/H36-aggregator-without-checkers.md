@@ -1,6 +1,6 @@
 # An aggregator leader without checkers kept leading
 
-**Found by** an independent tester, a model, with `history/checkers_cut_from_aggregator_leader.py`.
+**Found by** an independent tester, a model, with `delivery/checkers_cut_from_aggregator_leader.py`.
 
 **Symptom.** While only the leader could not reach the checkers, no claim was certified.
 

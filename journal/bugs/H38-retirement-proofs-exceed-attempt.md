@@ -1,6 +1,6 @@
 # H38: a distant external chain never certified after a key rotation
 
-**Found by** an independent tester, a model (`cli/external_chain_stuck_after_rotation.py`).
+**Found by** an independent tester, a model (`keys/external_chain_stuck_after_rotation.py`).
 
 **Cause.** `HubClient` fetched about 300 retirement proofs one after another inside an attempt of 21 s, and each timeout discarded them.
 

@@ -1,6 +1,6 @@
 # H39: no command reported a closed source's payments
 
-**Found by** an independent tester, a model (`cli/payout_from_closed_chain.py`).
+**Found by** an independent tester, a model (`payouts/payout_from_closed_chain.py`).
 
 | Result | Cause | Fix |
 |---|---|---|

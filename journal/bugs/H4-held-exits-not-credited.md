@@ -1,6 +1,6 @@
 # H4: held exits were not credited once allowed
 
-**Found by** independent testers, which were models, with `hub/held_exit_behind_gaps.py`, `hub/lowered_minimum_backlog.py` and `leads/policy_changes_starve_held_exit.py`.
+**Found by** independent testers, which were models, with `delivery/held_exit_behind_gaps.py`, `delivery/lowered_minimum_backlog.py` and `delivery/policy_changes_starve_held_exit.py`.
 
 **Cause.** A held exit lies before the cursor, where only the sweep looked: 12 to 23 gaps a round, one source after the other. Each policy change restarted the subscriber and its
 first rescan's timer. The survey started at the cursor, so `status` stayed healthy.
@@ -8,7 +8,7 @@ first rescan's timer. The survey started at the cursor, so `status` stayed healt
 **Fix.** A [full scan](../../docs/delivery.md#held-exits) for each source. A source reports how far it has examined a rescan, with the credit that its bundles have left, so the
 destination can tell that it has received them all. A change during a scan queues another instead of restarting it. The subscriber outlives a policy, and the sweep changes source each round.
 
-The new `hub/survey_before_cursor.py` was to have a control with the exit after the cursor. That failed on the old build too: the survey skipped a range that the source had filtered
+The new `delivery/survey_before_cursor.py` was to have a control with the exit after the cursor. That failed on the old build too: the survey skipped a range that the source had filtered
 under an earlier policy. A source now reports such a range only while a subscription has that filter.
 
 | Rejected | Why |

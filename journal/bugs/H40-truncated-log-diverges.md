@@ -1,6 +1,6 @@
 # A truncated log made its replica diverged
 
-**Found by** an independent tester, a model, with `history/truncated_log_diverges.py`. A follower whose segment was cut to 4 KiB stayed `diverged` beside two intact peers.
+**Found by** an independent tester, a model, with `storage/truncated_log_diverges.py`. A follower whose segment was cut to 4 KiB stayed `diverged` beside two intact peers.
 
 **Cause.** An empty replica's first batch records the default history, and a later one the history that it joins. Cut between the two, the log gave that default to
 tables which had been flushed in the other.

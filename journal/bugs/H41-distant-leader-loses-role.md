@@ -1,6 +1,6 @@
 # Reads ended the lease of a distant leader
 
-**Found by** an independent tester, a model, with `history/read_deposes_distant_leader.py` and `history/distant_replicas_never_settle.py`. At a round trip of 600 ms,
+**Found by** an independent tester, a model, with `replication/read_deposes_distant_leader.py` and `replication/distant_replicas_never_settle.py`. At a round trip of 600 ms,
 leaders kept dropping their role, and transfers did not settle.
 
 **Cause.** The first guess was the read's timeout, but that is 1,500 ms. openraft sends a follower one heartbeat at a time, and dates each from its request. A read's

@@ -1,6 +1,6 @@
 # H42: after an upgrade, a wiped host never learned a member's records
 
-**Found by** an independent tester, a model, with `leads/released_rotation_hides_member.py`.
+**Found by** an independent tester, a model, with `upgrades/released_rotation_hides_member.py`.
 
 **Cause.** Release 0.1.0 rotated the operator's key without signing the records again. Since [S1](S1-retired-operator-key.md), a node accepts a pulled record only under the current key.
 

@@ -1,6 +1,6 @@
 # H43: an outage of the object store after a rotation
 
-**Found by** an independent tester, a model, with `leads/resumed_chain_needs_store.py`, `leads/retired_claim_stalls_chain_without_store.py` and `leads/rotation_during_store_outage.py`.
+**Found by** an independent tester, a model, with `storage/resumed_chain_needs_store.py`, `storage/retired_claim_stalls_chain_without_store.py` and `keys/rotation_during_store_outage.py`.
 
 After a rotation of the aggregator's key, an outage of the store stopped a chain that claimed an old exit or resumed after a long pause. A rotation during the outage could stop every chain.
 

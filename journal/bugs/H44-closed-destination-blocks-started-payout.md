@@ -1,6 +1,6 @@
 # H44: a closed destination blocked a started payout
 
-**Found by** an independent tester, a model (`cli/started_payout_blocked_by_closed_chain.py`). A payout that had executed its guards but no row paid nothing once one of its destinations was closed.
+**Found by** an independent tester, a model (`payouts/started_payout_blocked_by_closed_chain.py`). A payout that had executed its guards but no row paid nothing once one of its destinations was closed.
 
 **Cause.** A closed destination stopped every payout without a paid row. But a started one has used its name, so its file can no longer be corrected.
 

@@ -1,6 +1,6 @@
 # H45: a closed member that never started kept `reconcile` incomplete
 
-**Found by** an independent tester, a model (`cli/unstarted_member_blocks_reconcile.py`).
+**Found by** an independent tester, a model (`audit/unstarted_member_blocks_reconcile.py`).
 
 **Cause.** No replica can export that chain, and `reconcile` demanded an export of each. Skipping every closed chain would call an unaudited one balanced, as in A7.
 

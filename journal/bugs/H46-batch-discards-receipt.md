@@ -1,6 +1,6 @@
 # H46: a batch discards a receipt
 
-**Found by** an independent tester, a model. **Open.** `sdk/batch_discards_receipt.mjs` is its expected failure.
+**Found by** an independent tester, a model. **Open.** `clients/batch_discards_receipt.mjs` is its expected failure.
 
 TypeScript's `submitBatch` can return `UNAVAILABLE` for a receipt that it had verified, if the aggregator's key rotates and that chain then stalls.
 

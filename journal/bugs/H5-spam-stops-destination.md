@@ -1,6 +1,6 @@
 # H5: spam stopped its destination, and a restart renewed the disk allowance
 
-**Found by** an independent tester, a model, with `stress/spam_stops_honest_destination.py` and `stress/restart_renews_disk_allowance.py`.
+**Found by** an independent tester, a model, with `isolation/spam_stops_honest_destination.py` and `storage/restart_renews_disk_allowance.py`.
 
 **Cause.** The [disk guard](../chain/disk-guard.md) charged all growth to the chain that grew, and kept its baseline in memory.
 
@@ -18,7 +18,7 @@ must now shrink by a quarter of its allowance.
 
 ## It recurred
 
-A later tester, a model, stopped the destination again with `stress/failover_renews_spam_share.py`: in 5 of 5 runs with restarts of its sequencer, and 3 of 7 without.
+A later tester, a model, stopped the destination again with `isolation/failover_renews_spam_share.py`: in 5 of 5 runs with restarts of its sequencer, and 3 of 7 without.
 
 | Cause | Fix |
 |---|---|

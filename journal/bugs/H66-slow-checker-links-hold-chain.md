@@ -1,6 +1,6 @@
 # H66: slow links to two checkers hold a chain
 
-**Found by** an independent tester, a model, with `reports/two_slow_checkers_hold_chain.py`. A large epoch took over a minute although a third checker was fast.
+**Found by** an independent tester, a model, with `delivery/two_slow_checkers_hold_chain.py`. A large epoch took over a minute although a third checker was fast.
 
 **Cause.** Since the [fix of H1](H1-transfers-between-nodes.md), a duplicate of a witness in transit holds a lock. The epoch's next hedge waited for that lock too.
 

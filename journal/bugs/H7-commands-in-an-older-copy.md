@@ -1,7 +1,7 @@
 # A command in an older copy of a directory stopped chains
 
-**Found by** an independent tester, a model, with `placement/stale_rotation.py`, `placement/stale_apply_drops_key.py` and
-`placement/hosted_member_without_key.py`.
+**Found by** an independent tester, a model, with `keys/stale_rotation.py`, `keys/stale_apply_drops_key.py` and
+`keys/hosted_member_without_key.py`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -15,8 +15,8 @@ Files without the key pass if the running nodes confirm that they lack it too. O
 
 **Limit.** A controller that reaches no aggregator replica at its start skips the check, because they may be waiting for its bundles.
 
-**Regression.** Revoking a dead host's checker key blocked `deploy apply` and the controller (`placement/revoked_key_blocks_repairs.py`, by a second tester, a model).
+**Regression.** Revoking a dead host's checker key blocked `deploy apply` and the controller (`keys/revoked_key_blocks_repairs.py`, by a second tester, a model).
 An unreachable checker now passes if the checkers whose files have their keys meet the attestation threshold. An older copy can thus drop that checker's key.
 
-**`replace-host`** had no such check (`placement/stale_replace_host_lacks_key.py`, which runs in CI). It now refuses a bundle without a current key that a running node holds.
+**`replace-host`** had no such check (`keys/stale_replace_host_lacks_key.py`, which runs in CI). It now refuses a bundle without a current key that a running node holds.
 It cannot see that for a dead checker, whose key no other node holds, nor while no aggregator replica answers.

@@ -1,6 +1,6 @@
 # H73: the deposit feed could not connect with a deployment's default TLS
 
-**Found by** an independent tester, a model (`sdk/feed_refuses_default_tls.mjs`). The feed exited after 60 s with "self-signed certificate".
+**Found by** an independent tester, a model (`clients/feed_refuses_default_tls.mjs`). The feed exited after 60 s with "self-signed certificate".
 
 **Cause.** It had the network id, but did not pass `createNetworkFetch`. Its tests used plain HTTP.
 

@@ -1,7 +1,7 @@
 # H74: a closed chain listed no unclaimed transfers
 
-**Found by** independent testers, models. `unclaimed` exited 4 for ever once the wallet had one settled transfer there (`cli/unclaimed_fails_on_closed_chain.py`).
-After a first fix, it still did if a transfer had arrived during the pause (`cli/unclaimed_fails_after_late_transfer.py`).
+**Found by** independent testers, models. `unclaimed` exited 4 for ever once the wallet had one settled transfer there (`clients/unclaimed_fails_on_closed_chain.py`).
+After a first fix, it still did if a transfer had arrived during the pause (`clients/unclaimed_fails_after_late_transfer.py`).
 
 **Cause.** To omit a position is to acknowledge its claim, so the chain waited for the certificate of its latest epoch. A paused or closed chain never gets that.
 The first fix waited only for the epochs of the omitted claims, which may be uncertified too.

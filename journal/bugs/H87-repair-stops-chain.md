@@ -1,6 +1,6 @@
 # H87: the repair of a replica on a low disk stopped its chain
 
-**Found by** an independent tester, a model, with `stress/repair_on_low_disk_stops_chain.py`. After one follower had lost its data and regained it, the chain answered
+**Found by** an independent tester, a model, with `storage/repair_on_low_disk_stops_chain.py`. After one follower had lost its data and regained it, the chain answered
 `CHAIN_STOPPED` until space was freed, although it had not grown.
 
 **Cause.** The [disk guard](../chain/disk-guard.md) took its baseline while the replica was empty, and counted the copy as growth. Since [H5](H5-spam-stops-destination.md) a restart keeps that baseline.

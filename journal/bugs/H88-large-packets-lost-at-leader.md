@@ -1,6 +1,6 @@
 # H88: a sequencer whose links lost large packets kept leading
 
-**Found by** an independent tester, a model, with `history/sustained_link_faults.py`. While packets above 1,200 bytes to the sequencer were dropped, or those to its
+**Found by** an independent tester, a model, with `replication/sustained_link_faults.py`. While packets above 1,200 bytes to the sequencer were dropped, or those to its
 checkers or relayers, large transfers did not settle until the fault ended.
 
 **Cause.** The probes of gateways, relayers and checkers carried one byte. [H2](H2-stalled-reads-and-lost-appends.md) had padded only the probe between replicas.

@@ -1,6 +1,6 @@
 # H89: after a failover, transfers in flight waited for a whole backlog
 
-**Found by** an independent tester, a model, with `history/failover_queues_transfer_behind_backlog.py`: they took 54 s instead of 1 s.
+**Found by** an independent tester, a model, with `delivery/failover_queues_transfer_behind_backlog.py`: they took 54 s instead of 1 s.
 
 **Cause.** Since [S9](S9-resubscriptions-fill-outbox.md), a source sent no recent exit ahead of a backlog twice within a period of 2.5 s, so a new sequencer did not get what had gone to the old one.
 

@@ -1,6 +1,6 @@
 # H91: a stall of all three disks deposed an idle leader
 
-**Found by** an independent tester, a model, with `history/equal_disk_stalls_depose_leader.py`: one or two handovers in 10 stalls, at the fixed cadence.
+**Found by** an independent tester, a model, with `replication/equal_disk_stalls_depose_leader.py`: one or two handovers in 10 stalls, at the fixed cadence.
 
 **Cause.** An idle leader tests its disk with a write that is not replicated, and its followers answered from their last sync, which preceded the stall.
 

@@ -1,6 +1,6 @@
 # H92 and H93: two kinds of damage that stopped one replica
 
-**Found by** an independent tester, a model, among 1,685 random damages. `stress/flipped_history_record_diverges.py` shows both.
+**Found by** an independent tester, a model, among 1,685 random damages. `storage/flipped_history_record_diverges.py` shows both.
 
 | Id | Symptom | Cause | Fix |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The record of a withheld replacement stopped a returned replica
 
-**Found by** CI, where `placement/full_standby_fences_returned_host.py` failed once. A review had suspected it (part of R11).
+**Found by** CI, where `deployment/full_standby_fences_returned_host.py` failed once. A review had suspected it (part of R11).
 
 **Symptom.** A dead host returned while its replica's replacement could not start. That replica stayed down, and the group stopped when a second host died.
 

@@ -1,6 +1,6 @@
 # An estimate stops an honest source on a low disk
 
-**Found by** an independent tester, a model, with `stress/offloaded_claims_stop_source.py`, in the second fix of H5 (b4a4560).
+**Found by** an independent tester, a model, with `isolation/offloaded_claims_stop_source.py`, in the second fix of H5 (b4a4560).
 
 **Symptom.** One follower had 100 MiB of 2 GiB left, so its allowance was 12.5 MiB. Delivery from an honest source stopped at 51,300 claims, when the replica had grown by 1.5 MiB at most.
 

@@ -2,7 +2,7 @@
 
 **Fixed.** A regression of 0d5061c, the second fix of L30.
 
-**Found by** an independent tester, a model (`leads/payout_needs_object_store.py`). The source's quota was once small, the aggregator's key was rotated, and the object store was down.
+**Found by** an independent tester, a model (`payouts/payout_needs_object_store.py`). The source's quota was once small, the aggregator's key was rotated, and the object store was down.
 Single transfers settled, but a new payout exited 4 after its deadline of 60 s. With the store back, the same command exited 0.
 
 **Cause.** `is_key_recent` looks for an epoch under the present key that is over 6 minutes old, and the default offload delay is 5 minutes. The look-up returned the error of that read.

@@ -1,6 +1,6 @@
 # H98: a repeated restore was refused after crashes
 
-**Found by** an independent tester, a model, with `leads/repeated_restore_after_restarts.py`.
+**Found by** an independent tester, a model, with `recovery/repeated_restore_after_restarts.py`.
 
 **Symptom.** Hosts crash during their first start after `host restore`. Repeating that command before `accept-loss` then failed with `DATA_EXISTS` in 3 of 56 rounds, and in none of 14 without
 the crashes. It changed nothing.
@@ -11,5 +11,5 @@ the crashes. It changed nothing.
 
 **Cost.** One small file in each restored aggregator replica.
 
-**Tests.** `leads/repeated_restore_in_second_history.py` creates the second history without a race, and fails without the fix. `a_history_is_revocable_only_after_its_last_irrevocable_branch` has the rule.
+**Tests.** `recovery/repeated_restore_in_second_history.py` creates the second history without a race, and fails without the fix. `a_history_is_revocable_only_after_its_last_irrevocable_branch` has the rule.
 The tester's script passed its 14 rounds, and both scripts of A34 still get their refusal.

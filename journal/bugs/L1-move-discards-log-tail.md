@@ -1,6 +1,6 @@
 # A move discarded the end of a replica's log
 
-**Found by** an independent tester, a model, with `placement/move_discards_log_tail.py` and `placement/aggregator_halts_after_move.py`.
+**Found by** an independent tester, a model, with `deployment/move_discards_log_tail.py` and `deployment/aggregator_halts_after_move.py`.
 
 **Symptom.** One host died for good while `deploy apply` moved a replica of its group, and was replaced. Chains lost certified epochs and
 halted, and the repeated command deleted the old replicas' data. For the aggregator, the network halted and demanded `accept-loss`.

@@ -1,6 +1,6 @@
 # An older copy of the deployment issued an incarnation twice
 
-**Found by** an independent tester, a model, with `leads/stale_replace_host_splits_quorum.py`.
+**Found by** an independent tester, a model, with `deployment/stale_replace_host_splits_quorum.py`.
 
 **Symptom.** `replace-host` in an older copy succeeded. After its bundle had reached one other host, a crash lost certified epochs in 5 of 10 runs.
 
@@ -16,7 +16,7 @@ another process as the third, so two quorums did not have to intersect.
 
 **What failed.** A second tester, a model, found two regressions in that version. A recovery from an older copy reused an incarnation while all hosts
 were stopped, and the new fence then kept whole groups behind their gates (`recovery/recovery_reuses_incarnation.py`). With only an older copy left, a dead
-host could never be replaced (`placement/only_copy_cannot_replace_host.py`). So `replace-host` now refuses only while the later record's process answers.
+host could never be replaced (`deployment/only_copy_cannot_replace_host.py`). So `replace-host` now refuses only while the later record's process answers.
 Otherwise, and if no node answers, it skips 1,000 incarnations. `an_older_copy_of_the_deployment_supersedes_a_replacement_that_is_dead` tests both.
 
 Two copies that both skipped still collided, and a command killed after its rename never skipped (`recovery/incarnation_margin_is_reused.py --later`, `--interrupted`).

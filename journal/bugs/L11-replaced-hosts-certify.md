@@ -1,6 +1,6 @@
 # Replaced hosts return, and certify the discarded history
 
-An independent tester, a model, showed it on 71e131e with `leads/replaced_hosts_certify_after_recovery.py`. Two or three hosts were replaced
+An independent tester, a model, showed it on 71e131e with `recovery/replaced_hosts_certify_after_recovery.py`. Two or three hosts were replaced
 in a recovery, and returned. A client with the old URLs got `settled` for 900,000 units that the recovered network never saw.
 
 **Cause.** Only peers refused an old incarnation, and replaced processes accept each other. A refusal only failed `/readyz`, until the next

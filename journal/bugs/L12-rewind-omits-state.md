@@ -5,8 +5,8 @@ Three independent testers, all models, found one part each on 71e131e. In each, 
 | Script | How it showed | Cause |
 |---|---|---|
 | `recovery/committed_before_cut_is_lost.py` | A paused chain's `COMMITTED` withdrawal became `UNKNOWN` | The chain discarded every epoch above its certified header |
-| `leads/backlog_skipped_after_recovery.py` | About 300,000 exits stayed uncredited, with a healthy status | A cursor fell only to its source's last claim, and new exits are claimed ahead of a backlog |
-| `known/refusal_lost_in_recovery.py` | A refused operation executed | Its record expired under clocks that were ahead, and the recovery moved the time back |
+| `recovery/backlog_skipped_after_recovery.py` | About 300,000 exits stayed uncredited, with a healthy status | A cursor fell only to its source's last claim, and new exits are claimed ahead of a backlog |
+| `recovery/refusal_lost_in_recovery.py` | A refused operation executed | Its record expired under clocks that were ahead, and the recovery moved the time back |
 
 ## Fixes
 

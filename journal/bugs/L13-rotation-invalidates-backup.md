@@ -1,6 +1,6 @@
 # A rotation of the aggregator's key left no usable backup
 
-**Found by** independent testers, which are models: `known/rotation_invalidates_backup.py` and `leads/verify_backup_after_rotation.py`.
+**Found by** independent testers, which are models: `recovery/rotation_invalidates_backup.py` and `recovery/verify_backup_after_rotation.py`.
 
 **How it showed.** After a backup, a rotation and the loss of every disk, `host restore` exited 6. `verify-backup --deployment` had passed that backup.
 
@@ -12,7 +12,7 @@ checker know the change. A chain discards its cached retirement proofs, and repl
 fails if the cut is void, or if an aggregator replica lacks the key that signs it.
 
 **What failed.** The first check took the cut's key from the deployment's registry. A later tester passed it with a deployment from before that key, and with a backup of a forked registry
-(`leads/backup_newer_than_deployment.py`, `leads/void_backup_passes_verification.py`). `verify-backup` now uses the backup's own registry, as
+(`recovery/backup_newer_than_deployment.py`, `recovery/void_backup_passes_verification.py`). `verify-backup` now uses the backup's own registry, as
 `verification_refuses_a_deployment_with_a_forked_registry_or_without_the_cuts_key` tests. `host restore` at first checked only the manifest's cut, and accepted both. On an aggregator's host it now runs the same check, which costs one trial restore of that group. That test covers it too.
 
 **Rejected.** Only relaxing the check of `host restore`: the old pin keeps the lost receipts valid for every verifier.

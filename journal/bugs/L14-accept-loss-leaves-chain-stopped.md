@@ -17,15 +17,15 @@ registry would drop the recovery's rotation. So a member returns without an `ope
 **Cost.** A changed message between nodes, and one restart of such a node.
 
 **A gap.** A chain told a lost epoch only by its version, so it stayed stopped if the first had a dropped version that is not below the loss's. A later tester showed that
-(`leads/forked_member_never_rewinds.py`). An epoch is now also lost if the key that the loss retired has signed its stored certificate. The last step of a rewind
+(`recovery/forked_member_never_rewinds.py`). An epoch is now also lost if the key that the loss retired has signed its stored certificate. The last step of a rewind
 takes 64 epochs, so that no failover finds them without that certificate. Its test is `an_unreached_chain_discards_lost_epochs_that_all_have_the_version_of_the_loss`.
 
 **A second gap.** Lost epochs with such a version and no stored certificate were certified instead of discarded: with `--uncertified`, that script executed a withdrawal from after the cut.
-An independent tester, a model, showed it too, with `leads/uncertified_epoch_with_lost_registry_version.py`. A first test used a credit instead, and passed without the fix.
+An independent tester, a model, showed it too, with `recovery/uncertified_epoch_with_lost_registry_version.py`. A first test used a credit instead, and passed without the fix.
 
 A chain now records the version of the last loss that it has handled, before its first epoch after it. Each uncertified epoch of a chain without that record is lost.
 
-Release 0.2.0 wrote no record, so a first version also required that the epoch's timestamp precede the acceptance. An independent tester, a model, broke that with `leads/upgrade_discards_committed_operation.py`:
+Release 0.2.0 wrote no record, so a first version also required that the epoch's timestamp precede the acceptance. An independent tester, a model, broke that with `upgrades/upgrade_discards_committed_operation.py`:
 with the aggregator's leader 20 s ahead during a recovery by 0.2.0, the upgrade discarded a paused chain's committed operation. A clock that went back had the opposite effect.
 The aggregator now stores the first loss that a later release has accepted, and only from that loss on does a missing record count. No clock is involved.
 That costs one row, and a field in `GetLosses`. The test is `chains_record_only_a_loss_that_a_release_after_0_2_0_has_accepted`.
@@ -36,7 +36,7 @@ checked for losses, and the aggregator refuses one that has missed the last. A s
 That costs 4 bytes in each submission, one log entry for each loss, and one more call at a sequencer's start if the registry has changed since its last certificate. The tests are
 `an_unreached_chain_discards_an_uncertified_epoch_that_has_the_version_of_the_loss` and `a_sequencer_that_has_missed_a_loss_gets_no_header_of_its_version_certified`.
 
-That caused a regression, which an independent tester, a model, showed with `leads/upgrade_executes_voided_operation.py`: if 0.2.0 itself had forked the registry, the upgrade executed a voided withdrawal.
+That caused a regression, which an independent tester, a model, showed with `upgrades/upgrade_executes_voided_operation.py`: if 0.2.0 itself had forked the registry, the upgrade executed a voided withdrawal.
 A node now keeps the file `dropped-entries` once it has dropped any, and only such a node compares the timestamp with a loss of 0.2.0. The test is
 `a_loss_of_release_0_2_0_voids_an_epoch_of_its_version_only_after_a_registry_fork`.
 

@@ -1,6 +1,6 @@
 # An early copy of a member's directory started its chain again
 
-**Found by** an independent tester, a model, with `known/member_chain_initialized_again.py`.
+**Found by** an independent tester, a model, with `deployment/member_chain_initialized_again.py`.
 
 **Symptom.** A chain that was paused from its admission committed an operation at certified height 0. With its hosts down, `deploy apply`
 started it on empty disks from a copy of the directory from before `member init`, and the operation went from `COMMITTED` to `UNKNOWN`.

@@ -1,6 +1,6 @@
 # `deploy init` in an early copy of `deployment` created money
 
-**Found by** an independent tester, a model: `leads/init_from_early_copy.py`.
+**Found by** an independent tester, a model: `deployment/init_from_early_copy.py`.
 
 **How it showed.** After the loss of every disk, `deploy init` in a copy from before the first one restarted the network from its genesis. An old proof was credited again: 900,000 created units.
 
@@ -10,13 +10,13 @@
 
 ## The reset itself
 
-`leads/init_from_early_copy_resets_network.py` shows that the reset still undid settled transfers. A first look called that unfixable, because every file has the same bytes as before the first `deploy init`.
+`deployment/init_from_early_copy_resets_network.py` shows that the reset still undid settled transfers. A first look called that unfixable, because every file has the same bytes as before the first `deploy init`.
 
 **Fix.** The files' metadata differs. `deploy generate` writes the inode number and creation time of `operator/uninitialized`, and of its directory, into that file, and `deploy init` removes it.
 So at most one directory can initialize the network, and only once. A rename keeps that ability. A copy, an archive and hard links lose it, and get `CHANGE_REFUSED`.
 
 **Cost.** An operator who generates on one machine and initializes on another passes `--force`. So does one who initializes a directory of 0.2.0 or earlier, whose marker is empty. A first version accepted those,
-and an independent tester, a model, reset a network with one (`leads/init_from_unused_original.py --previous`).
+and an independent tester, a model, reset a network with one (`deployment/init_from_unused_original.py --previous`).
 
 **Test.** `only_the_generated_directory_initializes_its_network`.
 

@@ -1,6 +1,6 @@
 # A backup on the minority side of a partition had an old cut
 
-**Found by** an independent tester, a model: `placement/partitioned_backup_has_old_cut.py`.
+**Found by** an independent tester, a model: `recovery/partitioned_backup_has_old_cut.py`.
 
 **How it showed.** `deploy backup` exited 0 with a cut from before five transfers that had settled before it began.
 

@@ -1,6 +1,6 @@
 # `host restore` printed one cut and kept another
 
-**Found by** an independent tester, a model: `leads/host_restore_reports_other_cut.py`.
+**Found by** an independent tester, a model: `recovery/host_restore_reports_other_cut.py`.
 
 **How it showed.** A restore of the right backup after a wrong one exited 0 and printed the later cut. `accept-loss` then took the earlier one, and voided 20 credits.
 

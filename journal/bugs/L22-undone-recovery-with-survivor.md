@@ -1,6 +1,6 @@
 # Undoing a recovery told the operator to move the last copy away
 
-**Found by** an independent tester, a model, with `leads/undone_recovery_with_survivor.py`.
+**Found by** an independent tester, a model, with `recovery/undone_recovery_with_survivor.py`.
 
 **Symptom.** One lagging disk of a chain took part in a recovery, and a second original disk returned before `accept-loss`. That one had the only copy of certified epochs, and reported `diverged`.
 

@@ -1,6 +1,6 @@
 # Two disks from between two recoveries ran a discarded history
 
-**Found by** an independent tester, a model, with `leads/original_disks_of_sibling_history.py`.
+**Found by** an independent tester, a model, with `recovery/original_disks_of_sibling_history.py`.
 
 **Symptom.** After two recoveries from one backup, two disks of the first returned. They served 20 voided credits and gave new receipts.
 

@@ -1,6 +1,6 @@
 # A chain that missed two recoveries executed an operation that the first had voided
 
-**Found by** an independent tester, a model, with `leads/member_misses_first_recovery.py`.
+**Found by** an independent tester, a model, with `recovery/member_misses_first_recovery.py`.
 
 **Symptom.** An operation from 3 s after the first cut paid 700 once the member returned.
 

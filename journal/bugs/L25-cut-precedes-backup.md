@@ -1,6 +1,6 @@
 # An operation that was committed before a backup began was lost
 
-**Found by** an independent tester, a model, with `leads/committed_before_backup_is_lost.py`.
+**Found by** an independent tester, a model, with `recovery/committed_before_backup_is_lost.py`.
 
 **Symptom.** On an idle network with a checkpoint every 5 s, a paused chain's `COMMITTED` operation was `UNKNOWN` after a recovery from a later backup.
 

@@ -1,6 +1,6 @@
 # L26: a payout ignored a labelled source
 
-**Found by** an independent tester, a model (`cli/payout_ignores_labelled_source.py`). A file for two paying chains paid each row twice if a chain was written
+**Found by** an independent tester, a model (`payouts/payout_ignores_labelled_source.py`). A file for two paying chains paid each row twice if a chain was written
 as `1 (retail)`, or stood under a header such as `Charge to`.
 
 **Cause.** The check of [L21](L21-payout-ignores-columns.md) let a header select a weaker comparison: the word `to` made a column the destination's. And it read a label only under a header that names a chain.
@@ -26,11 +26,11 @@ unknown header: that file is paid once, by the payer that the command names.
 
 ## After a retest
 
-Another independent tester, a model, hid the chain beside the sender's address, and in `1-4711` (`cli/payout_ignores_chain_beside_address.py`). The check skipped cells with an address, and took joined
+Another independent tester, a model, hid the chain beside the sender's address, and in `1-4711` (`payouts/payout_ignores_chain_beside_address.py`). The check skipped cells with an address, and took joined
 numbers for a date. It now removes addresses first, and splits at `-`, `/` and `:` unless the groups form a date or time. Both tests have those forms, and failed with them before.
 A chain inside a date, a time or a decimal number is still not recognized.
 
-A third tester's `cli/payout_reads_account_as_year.py` had the accounts `0-2001` and `1-2001`, which read as dates, so both chains paid every row. That tester also saw `01/15` under `Pay period` refused.
+A third tester's `payouts/payout_reads_account_as_year.py` had the accounts `0-2001` and `1-2001`, which read as dates, so both chains paid every row. That tester also saw `01/15` under `Pay period` refused.
 
 ## The closed rule
 
@@ -48,5 +48,5 @@ Accepting a column whose cells are all equal was rejected: `EUR` in every row st
 
 `variants` wrote 60 forms of a payout file and 59 of an allocation file. None was misread: 47 and 29 gave the same result, and the others were refused with their cause. A file for two payers was refused in every form that kept its payers.
 
-A tester, a model, found two more refusals by the heuristics, which the closed rule ends: a payout's own results file (`cli/payout_refuses_own_results.py`), and a sorted file with an unnamed index column (`cli/sorted_payout_cannot_resume.py`).
+A tester, a model, found two more refusals by the heuristics, which the closed rule ends: a payout's own results file (`payouts/payout_refuses_own_results.py`), and a sorted file with an unnamed index column (`payouts/sorted_payout_cannot_resume.py`).
 The second now needs `--ignore-column ""`, sorted or not. A results file that lacks some of its six columns needs the option for the others.

@@ -1,6 +1,6 @@
 # One wrong clock let a discarded history win
 
-**Found by** an independent tester, a model, with `leads/sibling_history_wrong_clock.py`.
+**Found by** an independent tester, a model, with `recovery/sibling_history_wrong_clock.py`.
 
 **Symptom.** After an upgrade or a recovery, and then a recovery from an earlier backup, original disks returned. With one clock off by an hour, two of them ran and gave receipts.
 With `--one-disk`, the status named the two current replicas as discarded.

@@ -1,6 +1,6 @@
 # Original disks of 0.2.0 cannot undo a recovery
 
-**Found by** an independent tester, a model, with `leads/two_original_disks_of_earlier_release.py` and `leads/undone_recovery_of_earlier_release.py`.
+**Found by** an independent tester, a model, with `upgrades/two_original_disks_of_earlier_release.py` and `upgrades/undone_recovery_of_earlier_release.py`.
 
 **Symptom.** A network of 0.2.0 was recovered with the next release, and original disks returned before `accept-loss`. They reported `diverged`, so the documented undo moved the certified epochs away.
 

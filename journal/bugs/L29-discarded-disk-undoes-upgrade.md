@@ -1,6 +1,6 @@
 # One discarded disk of 0.2.0 replaced both sound replicas after an upgrade
 
-**Found by** an independent tester, a model, with `leads/discarded_disk_undoes_upgrade.py`. It was a regression of 3e2104b, and was never released.
+**Found by** an independent tester, a model, with `upgrades/discarded_disk_undoes_upgrade.py`. It was a regression of 3e2104b, and was never released.
 
 **Symptom.** A chain had sealed no epoch since a completed upgrade, and one replica had been rebuilt. A host then started on a disk that a recovery by 0.2.0 had discarded.
 Both sound replicas renamed their data and copied the discarded log. With two discarded disks (`--two`), the one sound replica did.

@@ -1,7 +1,7 @@
 # The aggregator counted empty disks as intact
 
-**Found by** independent testers, which are models: `recovery/restore_beside_empty_hosts.py`, `known/two_empty_aggregator_disks.py` and
-`known/forked_checkpoints_after_empty_disks.py`.
+**Found by** independent testers, which are models: `recovery/restore_beside_empty_hosts.py`, `recovery/two_empty_aggregator_disks.py` and
+`recovery/forked_checkpoints_after_empty_disks.py`.
 
 **How it showed.** Beside two empty replicas, a restored or lagging one signed on under the old key. A proof from the lost history was
 credited while its sender had the money back: 900,000 created units.

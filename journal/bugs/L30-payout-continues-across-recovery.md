@@ -1,6 +1,6 @@
 # L30: a payout that continued across a recovery was paid twice
 
-**Found by** an independent tester, a model (`cli/payout_across_recovery.py`). A run was still retrying when a recovery voided its guards, its marker and its first rows. It paid the
+**Found by** an independent tester, a model (`payouts/payout_across_recovery.py`). A run was still retrying when a recovery voided its guards, its marker and its first rows. It paid the
 other 200 rows and exited 0. A dry run then called all 300 `unpaid`. With a raised quota, the same command made 350 payments.
 
 **Cause.** The payout took whatever had executed as permanent. A look-up read no row without a name guard, and stopped at a batch's first absent part.
@@ -24,10 +24,10 @@ Another independent tester, a model, found four gaps.
 
 | Result | Cause | Fix |
 |---|---|---|
-| A rerun under a raised quota paid a whole batch, and the suspended first run's second part then executed: 150 payments for 100 rows (`cli/payout_rerun_overlaps_pending_part.py`) | Nothing on the chain showed that part | Such a run pays one row with each operation, in order. It thus uses every part's id, and conflicts with a pending part wherever that starts. |
-| A run that had paid rows ended with a final error and "paid nothing", whose advice paid them again (`cli/payout_denies_payment_after_recovery.py`) | The repeated look-up applied the checks for a new payout | A paid row stands in for a void predecessor or unnamed start. Any remaining conflict exits 4, with the number of paid rows. |
-| A run that only waited for credits wrote `settled` and `sent` for void rows (`cli/payout_waits_through_recovery.py`) | An absent credit has no proof that would update the registry | It fetches the registry after any error, and when a paid part's status loses its receipt |
-| The recovery also voided a top-up, so the run could not restore its guards, and another name paid 400 for 300 rows (`cli/payout_guards_stay_void.py`) | The balance check came first, and a guard can need the whole total | Before any check, such a run executes two markers of one base unit. A payout without a paid row takes them for taken guards. |
+| A rerun under a raised quota paid a whole batch, and the suspended first run's second part then executed: 150 payments for 100 rows (`payouts/payout_rerun_overlaps_pending_part.py`) | Nothing on the chain showed that part | Such a run pays one row with each operation, in order. It thus uses every part's id, and conflicts with a pending part wherever that starts. |
+| A run that had paid rows ended with a final error and "paid nothing", whose advice paid them again (`payouts/payout_denies_payment_after_recovery.py`) | The repeated look-up applied the checks for a new payout | A paid row stands in for a void predecessor or unnamed start. Any remaining conflict exits 4, with the number of paid rows. |
+| A run that only waited for credits wrote `settled` and `sent` for void rows (`payouts/payout_waits_through_recovery.py`) | An absent credit has no proof that would update the registry | It fetches the registry after any error, and when a paid part's status loses its receipt |
+| The recovery also voided a top-up, so the run could not restore its guards, and another name paid 400 for 300 rows (`payouts/payout_guards_stay_void.py`) | The balance check came first, and a guard can need the whole total | Before any check, such a run executes two markers of one base unit. A payout without a paid row takes them for taken guards. |
 
 Single rows are needed only if the source ever had a quota that splits a batch, and the aggregator's key changed within the last 6 minutes. The registry shows the first, and the source's headers the second.
 A run also sends no new signing once its marker's receipt has shown that change. Waiting for the 6 minutes was rejected, because it would stop payouts after each plain rotation.
@@ -43,7 +43,7 @@ A run also sends no new signing once its marker's receipt has shown that change.
 | Result | Fix | Test |
 |---|---|---|
 | A dry run called a pending row `unpaid` | For 6 minutes after a change of the aggregator's key, or if the certificates that show its age cannot be read in 5 s, a row without a receipt is `unknown` | `a_row_that_is_pending_at_a_recovery_is_not_unpaid`, the former expected failure |
-| A wallet that held exactly the unpaid rows could not restore its guards, whose amounts reach the file's total (a tester's `cli/funded_payout_stuck_after_recovery.py`) | The recovery markers replace them. That run reads the guards after its markers have executed, and a new payout reads the markers after its guards, so one sees the other. | `a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guards` and `a_new_payout_stops_if_recovery_markers_execute_after_its_look_up` |
+| A wallet that held exactly the unpaid rows could not restore its guards, whose amounts reach the file's total (a tester's `payouts/funded_payout_stuck_after_recovery.py`) | The recovery markers replace them. That run reads the guards after its markers have executed, and a new payout reads the markers after its guards, so one sees the other. | `a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guards` and `a_new_payout_stops_if_recovery_markers_execute_after_its_look_up` |
 
 **Cost.** The registry does not tell a recovery from a rotation, so `unpaid` is also withheld for 6 minutes after a rotation, and while the source has been paused since one. Once the key has changed, each look-up reads a logarithmic number of certificates.
 A new payout makes one more call. Release 0.2.0 ignores the markers.
@@ -63,9 +63,9 @@ An independent tester, a model, found three more.
 
 | Result | Cause | Fix |
 |---|---|---|
-| 150 payments for 100 rows (`cli/payout_overlaps_after_voided_quota.py`) | Single rows depended on a small quota in the registry, and the recovery had dropped that update | They depend only on the key's age |
-| `--repeat-of` refused a payout that had finished with recovery markers (`cli/payout_repeat_refused_after_recovery.py`) | It looked only for that payout's name guards | A paid row also counts, and the repeat restores those guards |
-| A mistyped name paid every row again after a rerun, if the cut lay between the name guards and the digest guards (`cli/payout_digest_guards_stay_void.py`) | A paid row and a name guard were taken as proof of the digest guards | After a key change, a rerun reads them and executes the missing ones (`a_rerun_restores_the_digest_guards_if_a_recovery_kept_only_the_name_guards`) |
+| 150 payments for 100 rows (`payouts/payout_overlaps_after_voided_quota.py`) | Single rows depended on a small quota in the registry, and the recovery had dropped that update | They depend only on the key's age |
+| `--repeat-of` refused a payout that had finished with recovery markers (`payouts/payout_repeat_refused_after_recovery.py`) | It looked only for that payout's name guards | A paid row also counts, and the repeat restores those guards |
+| A mistyped name paid every row again after a rerun, if the cut lay between the name guards and the digest guards (`payouts/payout_digest_guards_stay_void.py`) | A paid row and a name guard were taken as proof of the digest guards | After a key change, a rerun reads them and executes the missing ones (`a_rerun_restores_the_digest_guards_if_a_recovery_kept_only_the_name_guards`) |
 
 **Cost.** On any source, a run that starts or continues within 6 minutes of a key change sends single rows. After a key change, so does a payout that starts while the object store withholds the certificates. The first gap below thus no longer needs a small quota.
 It still needs a key change, two pending runs and a recovery within minutes, where the fixed one needed one pending run.
@@ -87,8 +87,8 @@ The `known_issue_l30_*` tests are the expected failures.
 
 Independent testers, which were models, found two more cases.
 
-`cli/payout_pays_twice_after_old_backup.py` paid 150 of 100 rows, and both runs exited 0. The first epoch after a recovery keeps the cut's timestamp, so with a backup of over 6 minutes the recovery looked old,
+`payouts/payout_pays_twice_after_old_backup.py` paid 150 of 100 rows, and both runs exited 0. The first epoch after a recovery keeps the cut's timestamp, so with a backup of over 6 minutes the recovery looked old,
 and the run sent no single rows. Its age now counts from that epoch's checkpoint. Test: `a_recovery_is_recent_although_its_first_epoch_has_the_timestamp_of_an_old_cut`.
 
-Restoring void digest guards caused `cli/payout_rerun_takes_next_position.py`: a rerun with a mistaken `--repeat-of` took a vacant position, and no later payout of those rows was possible.
+Restoring void digest guards caused `payouts/payout_rerun_takes_next_position.py`: a rerun with a mistaken `--repeat-of` took a vacant position, and no later payout of those rows was possible.
 A rerun now restores only the first position. **A payout with `--repeat-of` whose cut lies between its name and digest guards therefore stays open** to another name with the same `--repeat-of`. That case has no test.

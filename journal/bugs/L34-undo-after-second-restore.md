@@ -1,6 +1,6 @@
 # An original disk could not undo a second restore
 
-**Found by** an independent tester, a model, with `leads/undo_after_second_restore.py`.
+**Found by** an independent tester, a model, with `recovery/undo_after_second_restore.py`.
 
 **Symptom.** A lagging survivor took part in a halted recovery. Step 4 was repeated, or the hosts crashed during their first start. The original disk with the only copy of certified epochs then returned and
 reported `diverged`, so the documented undo moved it away.

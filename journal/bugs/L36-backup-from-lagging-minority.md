@@ -1,6 +1,6 @@
 # L36: a backup took a chain from one lagging replica, and exited 0
 
-**Found by** an independent tester, a model, with `leads/backup_from_lagging_minority.py`.
+**Found by** an independent tester, a model, with `recovery/backup_from_lagging_minority.py`.
 
 **Symptom.** A paused chain committed a withdrawal and a policy while one follower was cut off. Only that follower answered `deploy backup`. After a recovery from it, both were gone.
 

@@ -1,6 +1,6 @@
 # An outdated controller deleted running replicas
 
-**Found by** an independent tester, a model, with `placement/stale_controller_after_bundle_copy.py`.
+**Found by** an independent tester, a model, with `deployment/stale_controller_after_bundle_copy.py`.
 
 **Symptom.** After the current bundles had been copied to the hosts again, a controller on an older copy of `deployment` deleted the data of
 four of six replicas, including all of one chain.
@@ -20,7 +20,7 @@ delete data named no incarnation.
 **Cost.** One more synced file for each host and layout, and for each replica and incarnation. Data that only an earlier release has run on stays as
 `NODE.retained-*` until the operator deletes it. So does that of a replica with another `data_directory` than `data`.
 
-**What failed.** With a bundle that 0.2.0 wrote, an outdated layout still stopped nodes without data (`placement/stale_controller_after_upgrade.py`, from a
+**What failed.** With a bundle that 0.2.0 wrote, an outdated layout still stopped nodes without data (`upgrades/stale_controller_after_upgrade.py`, from a
 second tester, a model). A supervisor at version 0 now also refuses a layout that lacks a record of its bundle, which
 `a_layout_with_an_earlier_record_than_the_bundles_is_refused` tests.
 

@@ -1,7 +1,7 @@
 # A replica of a discarded history overwrites its peers
 
 **Found by** two independent testers, models, with `recovery/restore_replica_from_lost_history.py`,
-`leads/restore_aggregator_from_lost_history.py` and `leads/rebuild_uses_discarded_history.py`.
+`recovery/restore_aggregator_from_lost_history.py` and `recovery/rebuild_uses_discarded_history.py`.
 
 **Symptom.** After a recovery, one replica started on a later backup or an old directory. It won the election and replaced
 both peers' certified epochs, or served its own state, or panicked.
@@ -34,7 +34,7 @@ then read a discarded balance and got a receipt. A history now records its first
 or an epoch. One replica with that mark stops any quorum of an ancestor. The model has a counterexample without the mark.
 
 A replica renamed its directory even before `accept-loss`. An independent tester, a model, restored a later backup host by host
-(`leads/rolling_restore_keeps_other_cut.py`), and each replica returned to the earlier cut. The rename now needs that mark too.
+(`recovery/rolling_restore_keeps_other_cut.py`), and each replica returned to the earlier cut. The rename now needs that mark too.
 
 The supervisor deleted a renamed directory together with a replica that had moved. It now keeps both.
 
@@ -66,14 +66,14 @@ Letting the two others run was rejected too, because they may be the discarded o
 
 A legacy log beside an upgraded survivor is now renamed once that survivor has any entry of its own, not only an irrevocable one. `--upgrade --idle` passed before as well, so only the unit test shows that gap.
 
-An independent tester, a model, broke the first version twice. It compared eight of the peer's last 128 entries, which missed reused ids before them (`leads/discarded_disk_passes_legacy_comparison.py`).
-And it refused a sound log beside one lagging and one empty or restored disk (`leads/upgrade_with_lagging_replica.py`).
+An independent tester, a model, broke the first version twice. It compared eight of the peer's last 128 entries, which missed reused ids before them (`upgrades/discarded_disk_passes_legacy_comparison.py`).
+And it refused a sound log beside one lagging and one empty or restored disk (`upgrades/upgrade_with_lagging_replica.py`).
 
 The cost is up to two entry reads for each term in each probe of a legacy replica. A deposed leader's uncommitted entries beside an empty disk are refused although they are sound. The tests are in `legacy_log.rs`.
 
 ### Two discarded disks, or one and an empty one
 
-If the most recent log is discarded and has purged all that a sound peer holds, that peer looks like a lagging one (`leads/two_discarded_disks_at_upgrade.py`). With an unflushed tail, it looks like a deposed leader.
+If the most recent log is discarded and has purged all that a sound peer holds, that peer looks like a lagging one (`upgrades/two_discarded_disks_at_upgrade.py`). With an unflushed tail, it looks like a deposed leader.
 
 Comparing the archives was tried first, and that script still failed: small epochs are staged in tables, so the sound peer's archive was no evidence. Refusing each such peer would stop an upgrade after any host has been down.
 Each recovery rotates the aggregator's key, and a node that has run since then has that in its registry. So such a peer is refused only if one of the three registries has a rotation.

@@ -1,6 +1,6 @@
 # A claim under a checkpoint that the aggregator's log lacked created money
 
-**Found by** independent testers, which are models: `recovery/second_recovery_reuses_key.py` and `known/two_empty_aggregator_disks.py --raw-copies`.
+**Found by** independent testers, which are models: `recovery/second_recovery_reuses_key.py` and `recovery/two_empty_aggregator_disks.py --raw-copies`.
 
 **How it showed.** After raw copies of all disks were put back, or after a second recovery installed the first one's key again, a proof of a
 lost exit was credited: 900,000 created units, and a healthy status.
@@ -23,7 +23,7 @@ Each checker makes up to one call a checkpoint. The aggregator's tables grow by 
 under the current key can halt the network until the key is rotated.
 
 **A gap in that version.** An attestation names no checkpoint, so one from before an unmarked rollback was still accepted after it.
-`known/attestation_outlives_rollback.py` delays one call of the example chain, and created 900,000 units.
+`recovery/attestation_outlives_rollback.py` delays one call of the example chain, and created 900,000 units.
 
 The checker's last call for a witness now names the header, and always has its latest checkpoint. The aggregator keeps the last 128 such hashes of each chain in memory,
 and refuses any other header with claims. No disk has that list, so no rollback keeps it. Signing a checkpoint or a nonce too was rejected, because the attestation's format is public.
@@ -35,7 +35,7 @@ Its test is `an_attested_header_with_claims_is_certified_only_by_a_process_that_
 A sequencer with a problem now asks for the halt every second.
 
 **A regression.** Checkpoints that earlier releases archived had no hash row. A later tester showed that one claim under such a checkpoint stalled its whole chain while the object store
-was down (`leads/old_claim_stalls_chain_without_store.py`). The leader now backfills those rows with a new stored command, 2,048 checkpoints at a time. The stall remains possible until
+was down (`upgrades/old_claim_stalls_chain_without_store.py`). The leader now backfills those rows with a new stored command, 2,048 checkpoints at a time. The stall remains possible until
 that has finished, which needs the store. Its test is `the_backfill_stores_the_hashes_of_an_earlier_release`.
 
 **Why the checks missed it.** The simulation restored one group at a time, so a surviving chain always reported the loss. Its forged claims were cut off

@@ -1,6 +1,6 @@
 # A replica without its tables discarded its log
 
-**Found by** independent testers, models, with `storage/deleted_tables_discard_log.py` and `reports/aggregator_signs_rolled_back_log.py`.
+**Found by** independent testers, models, with `storage/deleted_tables_discard_log.py` and `storage/aggregator_signs_rolled_back_log.py`.
 That `host restore` deletes such a directory (R1) was found by reading.
 
 **Symptom.** Two replicas started without `tables` while the third lagged. A chain lost acknowledged credits, and the aggregator signed two

@@ -1,7 +1,7 @@
 # Damage outside a synced log record lost that record
 
-**Found by** independent testers, models, with `reports/unused_log_sector_discards_segment.py`, `known/garbled_log_block.py` and
-`known/failed_sync_page_cache.py`. In each, faults on two or three replicas lost certified credits, and the chain halted.
+**Found by** independent testers, models, with `storage/unused_log_sector_discards_segment.py`, `storage/garbled_log_block.py` and
+`storage/failed_sync_page_cache.py`. In each, faults on two or three replicas lost certified credits, and the chain halted.
 
 | Cause | Fix |
 |---|---|
@@ -36,7 +36,7 @@ the seeded runs do not.
 
 ## The first batch of the oldest segment
 
-A later tester, a model, showed that damage there lost the segment (`storage/first_batch_discards_segment.py`), because no earlier batch gave the salt.
+A later tester, a model, showed that damage there lost the segment (`upgrades/first_batch_discards_segment.py`), because no earlier batch gave the salt.
 A start now saves the salt in `log.salt`, before its first write. The file is beside `log/`, because the aggregator takes an empty `log/` for a lost log.
 The batches override the file, so only damage to both loses the segment. The scan does not read the file.
 

@@ -4,8 +4,8 @@
 
 | Script | Symptom | Cause | Fix |
 |---|---|---|---|
-| `placement/abandoned_move_leaks_key.py` | After `deploy apply` was killed, a host that never ran the aggregator had its `signing.key` | The copy got the replica's whole directory, and loaded it like a node | The target gets only `node.toml` and the credential, which the next plan replaces. The rest comes with the switch. |
-| `placement/member_replicas_share_host.py` | Two of a member's replicas ran on one host, whose failure would have stopped the chain | A target was compared only with the bundles | It is also compared with the address of a replica that is in no bundle |
+| `keys/abandoned_move_leaks_key.py` | After `deploy apply` was killed, a host that never ran the aggregator had its `signing.key` | The copy got the replica's whole directory, and loaded it like a node | The target gets only `node.toml` and the credential, which the next plan replaces. The rest comes with the switch. |
+| `deployment/member_replicas_share_host.py` | Two of a member's replicas ran on one host, whose failure would have stopped the chain | A target was compared only with the bundles | It is also compared with the address of a replica that is in no bundle |
 
 The second needs a plan that moves two replicas in a row, the later one first. Hosts of unequal size and a chain whose sequencer is replica 2 give one.
 

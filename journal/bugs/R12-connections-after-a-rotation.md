@@ -9,4 +9,4 @@ The test is the end of `a_client_that_knows_of_a_rotation_refuses_a_certificate_
 
 **Nodes of 0.1.0 keep plain HTTP. Open.** Their clients have `http://` URLs, and the upgrade promises that those keep working. Serving both protocols on a port would protect
 nobody who keeps such a URL, so only the operator and the clients together can switch. Until then, anyone on the path can forge an error, as in [R21](R21-R24-admitted-limits.md).
-Its expected failure is `cli/released_config_serves_plain_http.py`.
+Its expected failure is `upgrades/released_config_serves_plain_http.py`.

@@ -2,7 +2,7 @@
 
 **Found by** models that read the code.
 
-**Sixteen replacements that could not catch up blocked every other rebuild.** `placement/stuck_rebuilds_block_others.py` showed it: the other two replicas of a dead host
+**Sixteen replacements that could not catch up blocked every other rebuild.** `deployment/stuck_rebuilds_block_others.py` showed it: the other two replicas of a dead host
 were not rebuilt in 150 s. A replacement now counts towards the limit for `--dead-host-seconds`, but at least a minute, and the controller then logs it as slow.
 Counting only those that report `catching up` was rejected, because a full disk can keep one there for ever. The cost is that 16 more can start in each such period beside
 slow but healthy ones. The script is the test.

@@ -20,7 +20,7 @@ Later attempts, at a load average of 26 to 63:
 |---|---|---|
 | Several chains' huge witnesses | Five chains each kept two witnesses of 22 MB at a checker with two workers, in a test process. One such check takes 0.26 s. | A sixth chain's 85 kB witness took a median of 208 and 245 ms and at most 435 ms, against 1.3 ms. So it waits for about one check, as designed. A 0.5 kB witness kept its median of 0.6 ms. |
 | Crafted senders of one id | `FindTransfers` read 1,000 senders of one id, in 99 or in 1,000 epochs, in 0.1 s | Not reproduced. By extrapolation, the 3 s timeout takes 30,000 senders with one prefix, or 500 million generated keys. It would fail only that id's search on that chain. |
-| One source's endless results | `storage/one_source_hides_later_listing.py` | **Shown, and [fixed](#turns-in-a-search).** 10,000 exits of one source hid another's for all five pages that were read. Naming the source finds it at once. A repeated cursor was [H114](A86-H113-H114-member-fails-shared-answers.md). |
+| One source's endless results | `api/one_source_hides_later_listing.py` | **Shown, and [fixed](#turns-in-a-search).** 10,000 exits of one source hid another's for all five pages that were read. Naming the source finds it at once. A repeated cursor was [H114](A86-H113-H114-member-fails-shared-answers.md). |
 | Claim floods | `sudden-floods` as above, three times, with the release build of `b6a1e23` | A flood's "others" include the other flooded chain, so the figures above overstate it. For rows that touch neither, the p99 went from 107 to 177 ms, from 114 to 113 and from 118 to 616. **Open.** The same trace gave no delay in one run, which suggests the shared cores, but that is not traced. It has no deterministic test, because the simulation has no shared CPU. |
 
 The run of 300 chains beside 20,000 repeated claims was not repeated: it needs a machine of its own.

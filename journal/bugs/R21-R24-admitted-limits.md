@@ -4,10 +4,10 @@ The documents admitted these. A developer, a model, reproduced four. Each stays 
 
 | Limit | Script | Why no fix was made |
 |---|---|---|
-| A gateway can forge a final error | `sdk/forged_final_error.mjs` | See below. Paying again under the same id is always safe. |
-| An operation that 0.1.0 refused executes after the upgrade | `leads/released_refusal_executes_after_upgrade.py`, and in CI `known_issue_r24_a_refusal_of_the_first_release_outlasts_the_upgrade` | That release stored nothing, and a signing does not say when it was made. It has the same bytes as one that is sent for the first time, and must execute. |
-| An edited payout under a new name pays every row | `cli/edited_payout_pays_again.py` | It has the same input as the next month's file with one more employee, which must pay every row. A threshold on shared rows would refuse those files, and miss larger edits. |
-| A destination that closes after the debit gives no refund | `cli/closed_destination_gives_no_refund.py` | It can be reopened, and then credits the exit. A refund needs a permanent closure and a proof of absence from that chain's nullifier set, which only its own replicas hold. |
+| A gateway can forge a final error | `clients/forged_final_error.mjs` | See below. Paying again under the same id is always safe. |
+| An operation that 0.1.0 refused executes after the upgrade | `upgrades/released_refusal_executes_after_upgrade.py`, and in CI `known_issue_r24_a_refusal_of_the_first_release_outlasts_the_upgrade` | That release stored nothing, and a signing does not say when it was made. It has the same bytes as one that is sent for the first time, and must execute. |
+| An edited payout under a new name pays every row | `payouts/edited_payout_pays_again.py` | It has the same input as the next month's file with one more employee, which must pay every row. A threshold on shared rows would refuse those files, and miss larger edits. |
+| A destination that closes after the debit gives no refund | `clients/closed_destination_gives_no_refund.py` | It can be reopened, and then credits the exit. A refund needs a permanent closure and a proof of absence from that chain's nullifier set, which only its own replicas hold. |
 
 **A forged error.** Headers commit to neither refusals nor absent ids, so a client cannot tell a real error from a forged one when it arrives.
 

@@ -1,6 +1,6 @@
 # Full disks end the aggregator's processes
 
-**Found by** an independent tester, a model, with `stress/aggregator_disks_fill.py`. With all three disks full for 60 s, each replica panics in the log's writer, and its
+**Found by** an independent tester, a model, with `storage/aggregator_disks_fill.py`. With all three disks full for 60 s, each replica panics in the log's writer, and its
 supervisor restarts it. Transfers resumed with exact balances 15.6 s after space returned, and after 6.8 s in a later run.
 
 **Not changed.** A replica exits when a write fails, as `docs/operations.md` says, and its message names the directory and the cause. Retrying the write was considered, and not built:

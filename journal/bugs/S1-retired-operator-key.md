@@ -1,6 +1,6 @@
 # S1: a retired operator key still worked
 
-**Found by** two independent testers, which were models: `placement/retired_key_record.py` and `known/retired_operator_certificate.py`.
+**Found by** two independent testers, which were models: `keys/retired_key_record.py` and `keys/retired_operator_certificate.py`.
 
 **Symptom.** Nodes adopted new records of the retired key from a member's replica, and the network stopped. `tls-certificates` accepted such a record even with the current `--deployment`.
 
@@ -10,7 +10,7 @@
 registry entries before any record. The command line starts its verifier from the deployment's registry, and `tls-certificates` checks each certificate against every listed server's registry.
 
 **What cannot be fixed.** A client that has only the network id, and reaches only an impostor, receives the same bytes as it would in a network that never rotated its key.
-`known/retired_operator_certificate.py` asserts that case, so it stays an expected failure.
+`keys/retired_operator_certificate.py` asserts that case, so it stays an expected failure.
 
 **Cost.** If release 0.1.0 made the last rotation, a node that lacks an earlier record gets it only from `operator publish`.
 

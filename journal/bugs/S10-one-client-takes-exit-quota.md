@@ -1,6 +1,6 @@
 # S10: one client takes its chain's exit quota
 
-**Found by** an independent tester, a model, with `hub/one_client_takes_exit_quota.py`.
+**Found by** an independent tester, a model, with `isolation/one_client_takes_exit_quota.py`.
 
 Small withdrawals took each refill, so the bucket never held another client's 200 outputs. A refused client now joins a queue, whose first has a reservation of its withdrawal or
 half a second of quota. It binds only clients that have since made as many exits, so an abandoned one cannot stop light users. It expires 5 s after the last refusal.

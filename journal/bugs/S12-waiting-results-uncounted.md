@@ -1,6 +1,6 @@
 # S12: waiting calls hold uncounted memory
 
-**Found by** an independent tester, a model, with `sdk/waiting_statuses_exceed_limit.mjs` and `sdk/waiting_batch_results_exceed_limit.mjs`.
+**Found by** an independent tester, a model, with `isolation/waiting_statuses_exceed_limit.mjs` and `isolation/waiting_batch_results_exceed_limit.mjs`.
 
 A status or a batch released each chain's items when that answered, and held the results while it waited for a stalled one. A batch now keeps its permits until it ends.
 A status with several outputs counts 2 items for each, apart from any chain's share.

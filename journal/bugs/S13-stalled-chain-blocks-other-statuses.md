@@ -1,6 +1,6 @@
 # S13: a stalled chain blocks other statuses
 
-**Found by** an independent tester, a model, with `hub/stalled_chain_blocks_other_statuses.py`.
+**Found by** an independent tester, a model, with `isolation/stalled_chain_blocks_other_statuses.py`.
 
 About 125 statuses of large withdrawals that waited for one stalled chain made other such statuses `OVERLOADED`. Since the fix of [S12](S12-waiting-results-uncounted.md), all shared one admission key.
 

@@ -1,6 +1,6 @@
 # S18: a reply of small items fills a gateway's memory
 
-**Found by** an independent tester, a model, with `hub/lying_reply_exhausts_gateway_memory.py`.
+**Found by** an independent tester, a model, with `isolation/lying_reply_exhausts_gateway_memory.py`.
 
 A member answered `ReadEpochs` with 63 MiB of another variant: 9.4 million errors of 7 bytes. The gateway grew to 3.2 GiB, because each took the memory of a receipt.
 

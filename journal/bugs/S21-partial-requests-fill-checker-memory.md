@@ -13,4 +13,4 @@
 | Charge a frame at its header, and let others wait | A half-open connection then holds the budget, because a server sends no pings, and its replica's next witness waits for ever |
 | Charge incomplete frames to the chain, and close its oldest such connection at the limit | The likely fix. It needs a budget that a chain's replicas share, and two sequencers must not close each other's transfers in turn. |
 
-**Expected failure.** `hub/member_fills_checker_memory.py`, with 4 connections for each replica. The checker grows by about 575 MiB, and by 49 MiB in the control.
+**Expected failure.** `isolation/member_fills_checker_memory.py`, with 4 connections for each replica. The checker grows by about 575 MiB, and by 49 MiB in the control.

@@ -1,6 +1,6 @@
 # S22: on a low disk, spam is charged to an honest source
 
-**Found by** an independent tester, a model, with `stress/spam_charged_to_honest_source.py`. **Open.**
+**Found by** an independent tester, a model, with `isolation/spam_charged_to_honest_source.py`. **Open.**
 
 **Symptom.** Chain 0 had sent 360,000 exits that the object store had taken off the disk. Chain 2 then spammed within its quota. Chain 0's claims stopped, and the spammer got 70,000 to 77,000 instead of 38,000.
 

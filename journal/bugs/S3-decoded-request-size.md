@@ -1,6 +1,6 @@
 # S3: one client held 4 GiB of a gateway's memory
 
-**Found by** an independent tester, a model: `reports/decoded_requests_exceed_limit.py`.
+**Found by** an independent tester, a model: `isolation/decoded_requests_exceed_limit.py`.
 
 **Symptom.** Sixty `ListHistory` requests of 4 MB to a stalled chain grew the gateway by 4.1 GiB.
 

@@ -1,6 +1,6 @@
 # A retired machine got current keys or a new record
 
-**Found by** an independent tester, a model, with `placement/changed_address_of_empty_host.py` and `placement/repeated_replace_replica.py`.
+**Found by** an independent tester, a model, with `deployment/changed_address_of_empty_host.py` and `deployment/repeated_replace_replica.py`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # S7: unfunded clients fill a pool of refusals
 
-**Found by** an independent tester, a model, with `stress/refusal_pool_exhaustion.py`.
+**Found by** an independent tester, a model, with `isolation/refusal_pool_exhaustion.py`.
 
 Each address got a share of what was free, so about 50 filled a pool. Each pool now has 50,000 further records for senders that hold the token that they pay.
 

@@ -1,6 +1,6 @@
 # `add-key` copied another holder's key, and raced with `deploy apply`
 
-**Found by** an independent tester, a model, with `placement/add_key_copies_aggregator_key.py` and `placement/apply_drops_added_key.py`.
+**Found by** an independent tester, a model, with `keys/add_key_copies_aggregator_key.py` and `keys/apply_drops_added_key.py`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # S9: one chain's resubscriptions delayed other chains
 
-**Found by** an independent tester, a model, with `hub/resubscriptions_delay_other_chain.py`.
+**Found by** an independent tester, a model, with `isolation/resubscriptions_delay_other_chain.py`.
 
 A paused chain was sent 12,000 exits a second while it set its policy 80 times a second, and the source's transfers to another chain took 8 to 12 s. Each policy version renewed the
 subscription with a whole window, and the source then queued its last 2.5 s of exits again, charged to nobody, in the outbox that all destinations of a relayer share.

@@ -55,7 +55,7 @@ five times the capacity and then nearly all of it, instead of twice and half. Ne
 | Gateways' memory | 1,144 MiB | 660 MiB |
 | Chains' new terms | 4 | 0 |
 
-**Subscribers,** with the scripts in `reproductions/reports`, one after the other:
+**Subscribers,** with the scripts in `system-tests/isolation`, one after the other:
 
 | | `9a4b1f3` | New |
 |---|---|---|

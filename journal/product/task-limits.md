@@ -18,7 +18,7 @@ Tokio's blocking pool panics if it has no thread and cannot start one, which is 
 Computations run on one thread while Rayon's cannot start, and a log line is written by its caller. Optional threads leave a sixteenth of the machine's process ids to what has no substitute: new processes.
 That costs one read of `/proc/loadavg` for each started thread. A panic's record and a failed spawn name the limit.
 
-`reproductions/reports/thread_limit.py` leaves each host two spare tasks under a burst. With the pool alone, the aggregator's replicas still aborted: each worker thread that submits to io_uring needs a kernel thread of its own, and the
+`system-tests/isolation/thread_limit.py` leaves each host two spare tasks under a burst. With the pool alone, the aggregator's replicas still aborted: each worker thread that submits to io_uring needs a kernel thread of its own, and the
 write is cancelled without one. The log now repeats such a write on the pool. No node then exited, 17 named the limit, and the slowest of 34 transfers took 0.42 s.
 
 ## Idle chains

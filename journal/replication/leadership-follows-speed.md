@@ -54,7 +54,7 @@ cap is still the election timeout, so a pause of over 1.6 s starts an election w
 
 ## H2: the handover that re-elected its leader
 
-`storage/lost_appends_keep_leader.py` drops the leader's large packets. With release 0.3.0 it failed in three of four runs. The guess was a gateway that kept calling the old leader. The logs showed otherwise:
+`replication/lost_appends_keep_leader.py` drops the leader's large packets. With release 0.3.0 it failed in three of four runs. The guess was a gateway that kept calling the old leader. The logs showed otherwise:
 
 1. The leader handed over for its missing dependencies, and the successor waited in vain for the last entry.
 2. The old leader had the longest log, and won the next election.

@@ -1,1 +1,0 @@
-../common/faulty_disk.py
