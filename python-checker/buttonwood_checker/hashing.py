@@ -23,6 +23,7 @@ class Tag(IntEnum):
     REGISTRY_UPDATE = 0x19
     CHAIN_GENESIS = 0x1D
     KEY_RETIREMENT = 0x20
+    AUTHORITY_REPLACEMENT = 0x2C
 
 
 def hash_value(tag: Tag, encoding: bytes) -> bytes:

@@ -88,7 +88,7 @@ def skip_signed_operation(reader: Reader) -> None:
     reader.read_bytes(4 + 16 + 8)  # chain, transfer_id, valid_until_ms
     if reader.skip_tag(GUARD_TAG):
         reader.read_bytes(16 + 16)  # key, run_id
-    match reader.read_variant("Action", 5):
+    match reader.read_variant("Action", 6):
         case 0:  # Withdraw
             reader.read_list(_skip_output)
         case 1:  # Transfer
@@ -99,10 +99,12 @@ def skip_signed_operation(reader: Reader) -> None:
         case 3:  # TransferWithReference
             reader.read_bytes(20 + 8 + 16)
             read_reference(reader)
-        case _:  # SetRecords
+        case 4:  # SetRecords
             TokenId.decode(reader)
             if len(reader.read_list(_skip_record_change)) > MAX_RECORD_CHANGES:
                 raise VerificationError(f"an operation sets over {MAX_RECORD_CHANGES} records")
+        case _:  # SetTokenAuthority
+            reader.read_address()
     reader.read_signature()
 
 

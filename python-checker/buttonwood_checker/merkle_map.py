@@ -18,6 +18,8 @@ class KeyKind(IntEnum):
     BALANCE = 3
     ISSUED_AMOUNT = 4
     SUPPLY_CAP = 5
+    OUTFLOW_LEVEL = 7
+    OUTFLOW_TIME = 8
 
 
 def build_key(kind: KeyKind, chain: int, suffix: int) -> int:

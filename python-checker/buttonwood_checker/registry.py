@@ -1,7 +1,7 @@
 """The registry: validation of the genesis and of each later version."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import assert_never
 
@@ -15,6 +15,7 @@ from .headers import EpochHeader, build_first_header, check_headers_equal
 
 MAX_ID_COUNT = 65_536
 MAX_DECIMALS = 38
+MAX_OUTFLOW_LIMITS = 256
 SYMBOL_PATTERN = re.compile(rb"[A-Z][A-Z0-9-]{0,19}")
 
 
@@ -26,10 +27,15 @@ class AggregatorKey:
     retirement: types.KeyRetirement | None = None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Chain:
+    key: bytes
     first_header: EpochHeader
     admission_version: int
+    has_replicas: bool = True
+    # Both by ascending registry version.
+    limit_changes: list[tuple[int, types.SetOutflowLimit]] = field(default_factory=list)
+    authorities: list[tuple[int, bytes]] = field(default_factory=list)
 
 
 def _check_public_key(key: bytes) -> None:
@@ -79,7 +85,7 @@ class Registry:
             )
             with prefix_errors(f"chain {chain_id}"):
                 check_headers_equal(header, expected)
-                self._add_chain(chain.key, chain.quota, _Chain(header, admission_version=0))
+                self._add_chain(chain.quota, _Chain(chain.key, header, admission_version=0))
             if self._is_genesis_upgraded:
                 self._upgrade_versions[chain_id] = 0
         for listing in genesis.listed_tokens:
@@ -98,6 +104,18 @@ class Registry:
     def check_chain_upgraded(self, chain: int, version: int) -> None:
         if self._upgrade_versions.get(chain, version + 1) > version:
             raise VerificationError(f"registry version {version} does not upgrade chain {chain}")
+
+    def list_outflow_limits(self, chain: int, version: int) -> dict[TokenId, types.OutflowLimit]:
+        changes = self._chains[chain].limit_changes
+        limits = {change.token: change.limit for at, change in changes if at <= version}
+        return {token: limit for token, limit in limits.items() if limit is not None}
+
+    def find_new_authority(self, chain: int, previous_version: int, version: int) -> bytes | None:
+        """Return the last replacement after `previous_version`, up to `version`."""
+        for at, authority in reversed(self._chains[chain].authorities):
+            if previous_version < at <= version:
+                return authority
+        return None
 
     def get_first_header(self, chain: int) -> EpochHeader:
         self.check_chain_listed(chain, self.version)
@@ -131,7 +149,7 @@ class Registry:
         match entry.change:
             case types.AdmitChain(key, quota, ledger_hash, has_replicas):
                 first_header = build_first_header(len(self._chains), ledger_hash)
-                self._add_chain(key, quota, _Chain(first_header, entry.version))
+                self._add_chain(quota, _Chain(key, first_header, entry.version, has_replicas))
                 if has_replicas and self._is_genesis_upgraded:
                     self._upgrade_versions[first_header.chain] = entry.version
             case types.SetChainActive(chain, _):
@@ -142,6 +160,7 @@ class Registry:
             case types.RotateChainKey(chain, key):
                 self.check_chain_listed(chain, self.version)
                 _check_public_key(key)
+                self._chains[chain].key = key
             case types.ListToken(listing):
                 self._list_token(listing)
             case types.AddChecker(key):
@@ -166,6 +185,10 @@ class Registry:
                 self._checker_keys[checker] = key
             case types.UpgradeChains(chains):
                 self._upgrade_chains(chains, entry.version)
+            case types.SetOutflowLimit():
+                self._set_outflow_limit(entry.change, entry.version)
+            case types.ReplaceTokenAuthority():
+                self._replace_authority(entry.change, entry.version)
             case _:
                 assert_never(entry.change)
 
@@ -179,8 +202,28 @@ class Registry:
         self._upgrade_versions.update(dict.fromkeys(chains, version))
         self.protocol_version = 2
 
-    def _add_chain(self, key: bytes, quota: types.Quota, chain: _Chain) -> None:
-        _check_public_key(key)
+    def _set_outflow_limit(self, change: types.SetOutflowLimit, version: int) -> None:
+        self.check_chain_upgraded(change.chain, self.version)
+        self.check_chain_listed(change.token.issuer, self.version)
+        tokens = self.list_outflow_limits(change.chain, self.version).keys()
+        if change.limit is not None and len(tokens | {change.token}) > MAX_OUTFLOW_LIMITS:
+            raise VerificationError(f"chain {change.chain} has {MAX_OUTFLOW_LIMITS} outflow limits")
+        self._chains[change.chain].limit_changes.append((version, change))
+
+    def _replace_authority(self, change: types.ReplaceTokenAuthority, version: int) -> None:
+        self.check_chain_upgraded(change.chain, self.version)
+        chain = self._chains[change.chain]
+        if not chain.has_replicas:
+            raise VerificationError(f"chain {change.chain} has no token authority")
+        tag, encoding = (
+            Tag.AUTHORITY_REPLACEMENT,
+            pack_fields("<II", version, change.chain) + change.authority,
+        )
+        self.verify_signature(chain.key, tag, hash_value(tag, encoding), change.chain_signature)
+        chain.authorities.append((version, change.authority))
+
+    def _add_chain(self, quota: types.Quota, chain: _Chain) -> None:
+        _check_public_key(chain.key)
         _check_quota(quota)
         if len(self._chains) >= MAX_ID_COUNT:
             raise VerificationError(f"all {MAX_ID_COUNT} chain ids are in use")

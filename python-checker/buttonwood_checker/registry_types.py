@@ -157,6 +157,30 @@ class UpgradeChains:
     chains: tuple[int, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class OutflowLimit:
+    capacity: int
+    refill_per_second: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(128), reader.read_uint(128))
+
+
+@dataclass(frozen=True, slots=True)
+class SetOutflowLimit:
+    chain: int
+    token: TokenId
+    limit: OutflowLimit | None
+
+
+@dataclass(frozen=True, slots=True)
+class ReplaceTokenAuthority:
+    chain: int
+    authority: bytes
+    chain_signature: bytes
+
+
 RegistryChange = (
     AdmitChain
     | SetChainActive
@@ -171,11 +195,13 @@ RegistryChange = (
     | RotateCheckerKey
     | RevertCheckpoints
     | UpgradeChains
+    | SetOutflowLimit
+    | ReplaceTokenAuthority
 )
 
 
 def _decode_change(reader: Reader) -> RegistryChange:
-    match reader.read_variant("RegistryChange", 13):
+    match reader.read_variant("RegistryChange", 15):
         case 0:
             key, quota = reader.read_public_key(), Quota.decode(reader)
             return AdmitChain(key, quota, reader.read_hash(), reader.read_bool())
@@ -201,8 +227,14 @@ def _decode_change(reader: Reader) -> RegistryChange:
             return RotateCheckerKey(reader.read_uint(16), reader.read_public_key())
         case 11:
             return RevertCheckpoints(reader.read_public_key(), reader.read_uint(32))
-        case _:
+        case 12:
             return UpgradeChains(reader.read_list(lambda items: items.read_uint(32)))
+        case 13:
+            chain, token = reader.read_uint(32), TokenId.decode(reader)
+            return SetOutflowLimit(chain, token, reader.read_option(OutflowLimit.decode))
+        case _:
+            chain, authority = reader.read_uint(32), reader.read_address()
+            return ReplaceTokenAuthority(chain, authority, reader.read_signature())
 
 
 @dataclass(frozen=True, slots=True)

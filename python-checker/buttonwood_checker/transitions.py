@@ -92,6 +92,32 @@ def apply_token_operation(balances: MerkleMap, chain: int, operation: TokenOpera
     balances.put_value(cap_key, cap)
 
 
+def update_outflow_levels(balances: MerkleMap, epoch_input: EpochInput) -> None:
+    limits, time_ms = epoch_input.extension.outflow_limits, epoch_input.timestamp_ms
+    if any(first[0] >= second[0] for first, second in pairwise(limits)):
+        raise VerificationError("outflow_limits are not strictly ascending by token")
+    net_inflows: defaultdict[TokenId, int] = defaultdict(int)
+    for credit in epoch_input.list_credits():
+        net_inflows[credit.payment.token] += credit.payment.amount
+    for withdrawal in epoch_input.withdrawals:
+        net_inflows[withdrawal.payment.token] -= withdrawal.payment.amount
+    for token, limit in limits:
+        level_key = build_key(KeyKind.OUTFLOW_LEVEL, token.issuer, token.index)
+        time_key = build_key(KeyKind.OUTFLOW_TIME, token.issuer, token.index)
+        level, updated_at_ms = balances.get_value(level_key), balances.get_value(time_key)
+        if level is None or updated_at_ms is None:
+            level = limit.capacity
+        else:
+            check_uint(updated_at_ms, 64, f"time of the outflow level of token {token}")
+            rate = limit.refill_per_second
+            level += max(0, rate * time_ms // 1000 - rate * updated_at_ms // 1000)
+        level = min(limit.capacity, level) + net_inflows[token]
+        if level < 0:
+            raise VerificationError(f"token {token} exceeds its outflow limit by {-level}")
+        balances.put_value(level_key, min(limit.capacity, level))
+        balances.put_value(time_key, time_ms)
+
+
 def update_balances(balances: MerkleMap, chain: int, epoch_input: EpochInput) -> None:
     inflows: defaultdict[TokenId, int] = defaultdict(int)
     outflows: defaultdict[TokenId, int] = defaultdict(int)

@@ -10,8 +10,14 @@ from .headers import EpochHeader
 from .merkle_log import Frontier, compute_log_root
 from .merkle_map import MerkleMap, PrunedNode
 from .registry import Registry
-from .transitions import apply_token_operation, create_exits, nullify_claims, update_balances
-from .witness_types import Witness
+from .transitions import (
+    apply_token_operation,
+    create_exits,
+    nullify_claims,
+    update_balances,
+    update_outflow_levels,
+)
+from .witness_types import EpochExtension, Witness
 
 MAX_WITNESS_BYTES = 48 * 2**20
 MAX_WITHDRAWALS = 262_144
@@ -35,6 +41,7 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
             if withdrawal.payment.reference is not None:
                 for chain in (previous.chain, withdrawal.destination):
                     registry.check_chain_upgraded(chain, epoch_input.registry_version)
+        _check_extension(registry, witness)
     with prefix_errors("step 3 (previous state)"):
         frontier = Frontier(previous.height, state.frontier)
         _check_root("frontier", frontier.compute_root(), previous.exit_root)
@@ -54,6 +61,7 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
             apply_token_operation(balances, previous.chain, operation)
     with prefix_errors("step 8 (balances)"):
         update_balances(balances, previous.chain, epoch_input)
+        update_outflow_levels(balances, epoch_input)
     with prefix_errors("step 9 (nothing unused)"):
         _check_fully_visited("balances", balances)
         _check_fully_visited("nullifiers", nullifiers)
@@ -86,7 +94,8 @@ def _check_form(witness: Witness) -> None:
     previous, epoch_input = witness.previous.header, witness.input
     payments = [item.payment for item in epoch_input.withdrawals]
     payments += [credit.payment for credit in epoch_input.list_credits()]
-    expected_version = 2 if any(payment.reference is not None for payment in payments) else 1
+    has_reference = any(payment.reference is not None for payment in payments)
+    expected_version = 2 if has_reference or epoch_input.extension != EpochExtension() else 1
     if witness.version != expected_version:
         raise VerificationError(f"version is {witness.version}, expected {expected_version}")
     for name, count, limit in (
@@ -110,6 +119,21 @@ def _check_form(witness: Witness) -> None:
     ):
         if value < previous_value:
             raise VerificationError(f"{name} decreases from {previous_value} to {value}")
+
+
+def _check_extension(registry: Registry, witness: Witness) -> None:
+    previous, epoch_input = witness.previous.header, witness.input
+    extension, version = epoch_input.extension, epoch_input.registry_version
+    authority = registry.find_new_authority(previous.chain, previous.registry_version, version)
+    if extension.new_authority != authority:
+        raise VerificationError("new_authority is not the registry's replacement")
+    limits, listed = (
+        registry.list_outflow_limits(previous.chain, version),
+        dict(extension.outflow_limits),
+    )
+    for token in listed.keys() | {item.payment.token for item in epoch_input.withdrawals}:
+        if listed.get(token) != limits.get(token):
+            raise VerificationError(f"the outflow limit of token {token} is not the registry's")
 
 
 def _check_root(name: str, root: bytes, expected_root: bytes) -> None:

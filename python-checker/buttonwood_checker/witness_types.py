@@ -5,9 +5,10 @@ from typing import Self
 
 from .borsh import Reader
 from .checkpoints import SignedCheckpoint
-from .exits import Payment
+from .exits import Payment, TokenId
 from .headers import EpochHeader, ExitSummary
 from .merkle_map import PrunedNode, decode_pruned_node
+from .registry_types import OutflowLimit
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,6 +104,21 @@ class Withdrawal:
 
 
 @dataclass(frozen=True, slots=True)
+class EpochExtension:
+    outflow_limits: tuple[tuple[TokenId, OutflowLimit], ...] = ()
+    new_authority: bytes | None = None
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            outflow_limits=reader.read_list(
+                lambda items: (TokenId.decode(items), OutflowLimit.decode(items))
+            ),
+            new_authority=reader.read_option(Reader.read_address),
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class EpochInput:
     timestamp_ms: int
     registry_version: int
@@ -111,9 +127,10 @@ class EpochInput:
     claims: tuple[CheckpointClaims, ...]
     token_operations: tuple[TokenOperation, ...]
     withdrawals: tuple[Withdrawal, ...]
+    extension: EpochExtension = EpochExtension()
 
     @classmethod
-    def decode(cls, reader: Reader) -> Self:
+    def decode(cls, reader: Reader, witness_version: int) -> Self:
         return cls(
             timestamp_ms=reader.read_uint(64),
             registry_version=reader.read_uint(32),
@@ -122,6 +139,7 @@ class EpochInput:
             claims=reader.read_list(CheckpointClaims.decode),
             token_operations=reader.read_list(TokenOperation.decode),
             withdrawals=reader.read_list(Withdrawal.decode),
+            extension=EpochExtension.decode(reader) if witness_version > 1 else EpochExtension(),
         )
 
     def list_source_claims(self) -> list[SourceClaims]:
@@ -141,11 +159,11 @@ class Witness:
 
     @classmethod
     def decode(cls, reader: Reader) -> Self:
-        start = reader.offset
+        start, version = reader.offset, reader.read_uint(8)
         return cls(
-            version=reader.read_uint(8),
+            version=version,
             previous=PrunedState.decode(reader),
-            input=EpochInput.decode(reader),
+            input=EpochInput.decode(reader, version),
             retirement_proofs=reader.read_list(Reader.read_hashes),
             encoded_length=reader.offset - start,
         )

@@ -56,13 +56,13 @@ fn find_code(name: &str) -> Option<ErrorCode> {
 fn to_rpc_code(code: ErrorCode) -> RpcCode {
     use ErrorCode::*;
     match code {
-        Overloaded | QuotaExceeded => RpcCode::ResourceExhausted,
+        Overloaded | QuotaExceeded | OutflowLimitReached => RpcCode::ResourceExhausted,
         _ if code.is_retriable() => RpcCode::Unavailable,
         UnknownChain | UnknownToken | NotFound => RpcCode::NotFound,
         TransferIdConflict | TokenExists => RpcCode::AlreadyExists,
         PermissionDenied => RpcCode::PermissionDenied,
         InsufficientBalance | Expired | RefusedByPolicy | SupplyCapExceeded | UpgradeRequired
-        | PreconditionFailed => RpcCode::FailedPrecondition,
+        | PreconditionFailed | OutflowLimitExceeded => RpcCode::FailedPrecondition,
         _ => RpcCode::InvalidArgument,
     }
 }

@@ -1,6 +1,7 @@
 //! The public API: the `buttonwood.v1` protobuf schema, and conversions between its messages and
 //! domain types. `docs/api.md` is the reference.
 
+mod chain_rules;
 mod error;
 pub mod field;
 mod health;

@@ -109,6 +109,10 @@ define_parser!(proto::SetRecordsRequest, |request| {
     Action::SetRecords { held_token, changes: changes.collect::<Result<_, _>>()? }
 });
 
+define_parser!(proto::SetTokenAuthorityRequest, |request| Action::SetTokenAuthority {
+    authority: parse_address("authority", &request.authority)?,
+});
+
 define_parser!(proto::CreateTokenRequest, |request| Action::Issue {
     recipient: parse_address("recipient", &request.recipient)?,
     operation: TokenOperation::Create {
@@ -130,33 +134,24 @@ impl TryFrom<&proto::Operation> for SignedOperation {
     type Error = ApiError;
 
     fn try_from(operation: &proto::Operation) -> Result<Self, ApiError> {
-        let proto::Operation {
-            encoded,
-            withdraw,
-            transfer,
-            create_token,
-            mint_token,
-            set_records,
-            ..
-        } = operation;
-        match (
-            &encoded[..],
-            withdraw.as_option(),
-            transfer.as_option(),
-            create_token.as_option(),
-            mint_token.as_option(),
-            set_records.as_option(),
-        ) {
-            ([_, ..], None, None, None, None, None) => decode_field("encoded", encoded),
-            ([], Some(request), None, None, None, None) => request.try_into(),
-            ([], None, Some(request), None, None, None) => request.try_into(),
-            ([], None, None, Some(request), None, None) => request.try_into(),
-            ([], None, None, None, Some(request), None) => request.try_into(),
-            ([], None, None, None, None, Some(request)) => request.try_into(),
+        let encoded = &operation.encoded;
+        let mut forms = [
+            (!encoded.is_empty()).then(|| decode_field("encoded", encoded)),
+            operation.withdraw.as_option().map(Self::try_from),
+            operation.transfer.as_option().map(Self::try_from),
+            operation.create_token.as_option().map(Self::try_from),
+            operation.mint_token.as_option().map(Self::try_from),
+            operation.set_records.as_option().map(Self::try_from),
+            operation.set_token_authority.as_option().map(Self::try_from),
+        ]
+        .into_iter()
+        .flatten();
+        match (forms.next(), forms.next()) {
+            (Some(result), None) => result,
             _ => Err(refuse_field(
                 "operation",
-                "expected exactly one of encoded, withdraw, transfer, create_token, mint_token and \
-                 set_records",
+                "expected exactly one of encoded, withdraw, transfer, create_token, mint_token, \
+                 set_records and set_token_authority",
             )),
         }
     }
@@ -216,6 +211,11 @@ impl From<&SignedOperation> for proto::Operation {
                 build_operation!(set_records: SetRecordsRequest {
                     held_token: held_token.to_string(),
                     changes: changes.iter().map(Into::into).collect(),
+                })
+            }
+            Action::SetTokenAuthority { authority } => {
+                build_operation!(set_token_authority: SetTokenAuthorityRequest {
+                    authority: authority.to_string(),
                 })
             }
             Action::Issue { recipient, operation } => match operation {

@@ -219,6 +219,10 @@ impl Auditor {
         if epoch.record.witness.previous.header != self.summary.header {
             return Err(EpochFault::NotLinked { chain: header.chain, height: header.height });
         }
+        if let Some(authority) = epoch.record.witness.input.extension.new_authority {
+            self.ledger.token_authority = authority;
+        }
+        self.ledger.state.set_outflow_levels(checked.outflow_levels.iter().copied());
         for credit in &checked.credits {
             self.ledger.apply_credit(&credit.payment);
         }
@@ -246,6 +250,7 @@ impl Auditor {
         content_hash: Hash,
     ) -> EpochStatistics {
         self.summary.add_epoch(header, &checked);
+        self.summary.token_authority = self.ledger.token_authority;
         if let Some(store) = &mut self.ledger.state.store {
             let (height, header_hash) = (header.height, header.compute_hash());
             tables::put_epoch_hashes(store, height, &EpochHashes { header_hash, content_hash });

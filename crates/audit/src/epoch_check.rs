@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, Weak};
 
 use buttonwood_protocol::{
     Address, CertifiedEpoch, CheckpointCache, EpochRecord, Exit, ExitSummary, LedgerBatch,
-    NetworkId, Registry, SignedOperation, TokenId, measure_encoding, verify_signatures,
-    verify_witness_cached,
+    NetworkId, OutflowLevel, Registry, SignedOperation, TokenId, measure_encoding,
+    verify_signatures, verify_witness_cached,
 };
 use rayon::prelude::*;
 
@@ -23,6 +23,7 @@ pub(crate) struct CheckedEpoch {
     pub credits: Vec<Exit>,
     /// By operation.
     pub senders: Vec<Address>,
+    pub outflow_levels: Vec<(TokenId, OutflowLevel)>,
     pub exit_flows: Flows,
     /// The credits under each epoch of a source.
     pub credit_flows: Vec<(ExitSummary, BTreeMap<TokenId, Flow>)>,
@@ -120,6 +121,7 @@ fn check_epoch(
         exit_flows: sum_exits(&executed.exits, |exit| (exit.destination, exit.payment.token)),
         credit_flows,
         credits: executed.credits,
+        outflow_levels: executed.outflow_levels,
     })
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, EpochHeader, ExitSummary, Genesis, RegistryEntry, TokenId,
-    TokenSupply,
+    Address, Amount, ChainId, EpochHeader, ExitSummary, Genesis, OutflowLevel, RegistryEntry,
+    TokenId, TokenSupply,
 };
 
 use crate::EpochStatistics;
@@ -46,6 +46,9 @@ pub struct Holdings {
     pub sums: BTreeMap<TokenId, Amount>,
     /// Of the chain's own tokens, by index.
     pub supplies: BTreeMap<u32, TokenSupply>,
+    /// A saved audit has them after the other fields, unless there is none.
+    #[borsh(skip)]
+    pub outflow_levels: BTreeMap<TokenId, OutflowLevel>,
 }
 
 impl AuditSummary {

@@ -147,7 +147,10 @@ pub(crate) fn iterate_credit_groups(
 
 /// The summary is split into values of the largest size, and a shorter value is the last.
 pub(crate) fn put_summary(store: &mut Store, summary: &AuditSummary, holdings: &Holdings) {
-    let bytes = encode(&(summary, holdings));
+    let mut bytes = encode(&(summary, holdings));
+    if !holdings.outflow_levels.is_empty() {
+        bytes.extend(encode(&holdings.outflow_levels));
+    }
     for (index, chunk) in (0u32..).zip(bytes.chunks(MAX_VALUE_BYTES).chain([&[][..]])) {
         store.put(&build_key(SUMMARY, &[&index.to_be_bytes()]), chunk);
     }
@@ -162,7 +165,16 @@ pub(crate) fn get_summary(store: &Store) -> Result<Option<(AuditSummary, Holding
             break;
         }
     }
-    (!bytes.is_empty()).then(|| decode_value(&bytes)).transpose()
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    let mut remaining = &bytes[..];
+    let (summary, mut holdings) = <(AuditSummary, Holdings)>::deserialize(&mut remaining)
+        .map_err(|cause| AuditError::CorruptState(cause.to_string()))?;
+    if !remaining.is_empty() {
+        holdings.outflow_levels = decode_value(remaining)?;
+    }
+    Ok(Some((summary, holdings)))
 }
 
 pub(crate) fn put_header_registry_version(store: &mut Store, version: RegistryVersion) {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use buttonwood_merkle::map::NoSource;
 use buttonwood_protocol::{
-    Address, Amount, BalanceTree, ChainId, Hash, LedgerState, RecordKey, TokenId, TokenSupply,
-    TransferId, WalletRecord,
+    Address, Amount, BalanceTree, ChainId, Hash, LedgerState, OutflowLevel, RecordKey, TokenId,
+    TokenSupply, TransferId, WalletRecord,
 };
 use buttonwood_storage::Store;
 use foldhash::{HashMap, HashSet};
@@ -57,7 +57,18 @@ impl Wallets {
             tree: BalanceTree::default(),
         };
         holdings.supplies.into_iter().for_each(|(index, supply)| wallets.set_supply(index, supply));
+        wallets.set_outflow_levels(holdings.outflow_levels);
         wallets
+    }
+
+    pub fn set_outflow_levels(
+        &mut self,
+        levels: impl IntoIterator<Item = (TokenId, OutflowLevel)>,
+    ) {
+        for (token, level) in levels {
+            self.holdings.outflow_levels.insert(token, level);
+            self.tree.set_outflow_level(token, level, &NoSource).expect(TREE_IS_IN_MEMORY);
+        }
     }
 
     /// Returns the `balance_root` of a chain that holds exactly what its wallets hold.

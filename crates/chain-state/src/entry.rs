@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_delivery::DeliveryProgress;
 use buttonwood_protocol::{
-    ChainId, CheckpointClaims, CheckpointInclusion, Hash, Height, Position, RegistryVersion,
-    SignedOperation, VersionedPolicy, encode,
+    ChainId, ChainRules, CheckpointClaims, CheckpointInclusion, EpochExtension, Hash, Height,
+    Position, RegistryVersion, SignedOperation, VersionedPolicy, encode,
 };
 use bytes::Bytes;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
@@ -45,9 +45,21 @@ pub enum Command {
     Rows(Bytes),
     SetDeliveryProgress(DeliveryProgress),
     Compact(Compaction),
+    /// [`Self::Epoch`] with its entry's extension.
+    ExtendedEpoch(EpochEntry, EpochExtension),
+    /// [`Self::Replay`] for a chain that has rules in the registry version of the loss.
+    ReplayUnderRules(Replay, ChainRules),
 }
 
 impl Command {
+    /// Returns the command that applies `entry` outside any sequencer's run.
+    pub fn from_entry(mut entry: EpochEntry) -> Self {
+        match std::mem::take(&mut entry.extension) {
+            extension if extension.is_empty() => Self::Epoch(entry),
+            extension => Self::ExtendedEpoch(entry, extension),
+        }
+    }
+
     /// Returns the form in the Raft log: the length of the Borsh encoding, and its LZ4 block. Rows are
     /// not compressed, so that replicas read them in place.
     pub fn compress(&self) -> Bytes {
@@ -121,4 +133,7 @@ pub struct EpochEntry {
     /// What `claims` and `operations` do to the ledger. Replicas trust their sequencer for this, as
     /// they do for its signature checks.
     pub ledger_changes: LedgerChanges,
+    /// Only rows and [`Command::from_entry`] store it.
+    #[borsh(skip)]
+    pub extension: EpochExtension,
 }

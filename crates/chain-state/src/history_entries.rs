@@ -112,7 +112,9 @@ impl EntryReader<'_> {
                 let (index, amount) = operation.get_issuance();
                 (EntryKind::Mint, recipient, TokenId { issuer: self.chain, index }, amount)
             }
-            Action::Withdraw { .. } | Action::SetRecords { .. } => return None,
+            Action::Withdraw { .. }
+            | Action::SetRecords { .. }
+            | Action::SetTokenAuthority { .. } => return None,
         };
         Some(HistoryEntry {
             id: EntryLocation { height: self.height, kind, index }.to_id(),

@@ -5,6 +5,8 @@ mod epochs;
 mod lost_history;
 mod rebuild;
 pub(super) mod rewind;
+#[cfg(test)]
+mod rule_tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -12,8 +14,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, BalanceTree, ChainGenesis, ChainId, ChainState, EpochHeader, Gap, Hash,
-    Height, Ledger, LedgerState, NullifierSet, Position, TokenId, VersionedPolicy, encode,
+    Address, Amount, BalanceTree, ChainGenesis, ChainId, ChainRules, ChainState, EpochHeader, Gap,
+    Hash, Height, Ledger, LedgerState, NullifierSet, OutflowLevel, Position, TokenId,
+    VersionedPolicy, encode,
 };
 use buttonwood_replication::{AppliedMark, StateMachine};
 use buttonwood_storage::{RecordLocation, Store};
@@ -25,7 +28,9 @@ pub use self::rebuild::{HeldHeaders, ReplayedChain};
 use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::has_table_operations;
 use super::tables::{self, StoredNodes};
-use super::{Command, DraftLedger, Epoch, PreparedEpochs, RunId, SequencerRun, WalletIndex};
+use super::{
+    Command, DraftLedger, Epoch, EpochEntry, PreparedEpochs, RunId, SequencerRun, WalletIndex,
+};
 
 /// A Merkle map with more nodes than this in memory drops its idle ones at the next flush. A node
 /// takes about 150 bytes, and each unclaimed exit adds two to the nullifier set on every replica.
@@ -173,6 +178,11 @@ impl ChainMachine {
         holding.expect("the store holds every node of the balance tree")
     }
 
+    pub fn list_outflow_levels(&mut self, store: &Store) -> BTreeMap<TokenId, OutflowLevel> {
+        let levels = self.state.balances.list_outflow_levels(&StoredNodes(store));
+        levels.expect("the store holds every node of the balance tree")
+    }
+
     /// Returns whether the header is the base of `run`, or one that `run` has sealed.
     pub fn is_tip_of_run(&self, run: SequencerRun) -> bool {
         run.base_hash == self.header_hash || self.last_run == Some((run.id, self.header_hash))
@@ -223,6 +233,10 @@ impl StateMachine for ChainMachine {
             Command::Rows(rows) => self.apply_rows(store, &rows, None),
             Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
                 .then(|| self.apply_entry(store, entry, HistoryForm::Whole)),
+            Command::ExtendedEpoch(entry, extension) => (entry.parent_hash == self.header_hash)
+                .then(|| {
+                    self.apply_entry(store, EpochEntry { extension, ..entry }, HistoryForm::Whole)
+                }),
             Command::SealedEpoch(sealed) => self.apply_sealed_epoch(store, sealed),
             Command::TimedEpoch(sealed, sealed_at_ms) => {
                 let epoch = self.apply_sealed_epoch(store, sealed)?;
@@ -230,7 +244,11 @@ impl StateMachine for ChainMachine {
                 Some(epoch)
             }
             Command::Replay(replay) => {
-                self.apply_replay(store, &replay);
+                self.apply_replay(store, &replay, &ChainRules::default());
+                None
+            }
+            Command::ReplayUnderRules(replay, rules) => {
+                self.apply_replay(store, &replay, &rules);
                 None
             }
             Command::RecordLoss(version) => {

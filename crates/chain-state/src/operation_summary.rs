@@ -21,6 +21,8 @@ pub struct OperationSummary {
     pub local_payments: Vec<LocalPayment>,
     /// In execution order.
     pub records: Vec<((Address, RecordKey), WalletRecord)>,
+    /// Of the last operation that sets the token authority.
+    pub new_authority: Option<Address>,
     /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
     pub output_offsets: Vec<usize>,
 }
@@ -33,6 +35,7 @@ impl OperationSummary {
             keys: Vec::with_capacity(operation_count),
             local_payments: Vec::new(),
             records: Vec::new(),
+            new_authority: None,
             output_offsets,
         }
     }
@@ -58,6 +61,10 @@ impl OperationSummary {
             Action::Issue { recipient, .. } => (EntryKind::Mint, recipient),
             Action::SetRecords { ref changes, .. } => {
                 self.records.extend(changes.iter().map(|it| ((key.0, it.key), it.record.clone())));
+                return self.add_withdrawal(key, 0);
+            }
+            Action::SetTokenAuthority { authority } => {
+                self.new_authority = Some(authority);
                 return self.add_withdrawal(key, 0);
             }
         };

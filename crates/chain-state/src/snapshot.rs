@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use buttonwood_protocol::{Address, Certificate, ChainId, Gap, Height, Position};
+use buttonwood_protocol::{Address, Certificate, ChainId, Gap, Height, Position, RegistryVersion};
 use buttonwood_storage::{RecordLocation, StorageError, StoreView};
 
 use super::{Epoch, EpochSource, State, WalletIndex, tables};
@@ -11,6 +11,7 @@ use super::{Epoch, EpochSource, State, WalletIndex, tables};
 pub struct ChainSnapshot {
     pub view: StoreView,
     pub height: Height,
+    pub registry_version: RegistryVersion,
     pub token_authority: Address,
     pub genesis_chunks: Vec<RecordLocation>,
     pub wallet_index: Arc<WalletIndex>,
@@ -29,6 +30,7 @@ impl ChainSnapshot {
         Self {
             view: store.get_view(),
             height: machine.get_header().height,
+            registry_version: machine.get_header().registry_version,
             token_authority: machine.get_token_authority(),
             genesis_chunks: machine.get_genesis_chunks().to_vec(),
             wallet_index: machine.get_wallet_index().clone(),

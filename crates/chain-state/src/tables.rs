@@ -25,6 +25,8 @@ pub const BALANCES: Table<(Address, TokenId), Amount> = Table::new(3);
 /// The chain's own tokens, by index.
 pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
 pub const RECORDS: Table<(Address, RecordKey), WalletRecord> = Table::new(40);
+/// The token authority before each epoch that has changed it.
+pub const FORMER_AUTHORITIES: Table<Height, Address> = Table::new(41);
 /// Only what release 0.1.0 executed; see `operation_index.rs`.
 pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.

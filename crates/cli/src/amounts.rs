@@ -13,7 +13,9 @@ pub fn convert_error_amounts(
 ) -> ApiError {
     let words = || error.message.split(' ');
     let token = match error.code {
-        ErrorCode::InsufficientBalance => {
+        ErrorCode::InsufficientBalance
+        | ErrorCode::OutflowLimitExceeded
+        | ErrorCode::OutflowLimitReached => {
             words().find_map(|word| word.trim_end_matches(',').parse().ok())
         }
         ErrorCode::SupplyCapExceeded => issued_token,

@@ -76,7 +76,7 @@ pub enum Command {
     /// Pay wallets on this chain or others, or the rows of a file, and wait for the credits
     #[command(visible_alias = "withdraw")]
     Transfer(Box<crate::transfer::TransferArguments>),
-    /// List, create or mint tokens
+    /// List, create or mint tokens, and show a chain's token authority and outflow limits
     #[command(subcommand)]
     Token(crate::tokens::TokenCommand),
     /// Show or set which exits a chain claims
@@ -106,6 +106,8 @@ pub enum Command {
     Member(crate::member::MemberArguments),
     /// Give a chain's, a checker's or the aggregator's nodes their next signing key
     AddKey(crate::operator::AddKeyArguments),
+    /// Consent with a chain's key to `operator replace-token-authority` as the registry's next change
+    SignTokenAuthority(crate::chain_rules::AuthorityArguments),
     #[command(flatten)]
     Backup(crate::backup::BackupCommand),
     /// Write a backup at the certified header of a chain that has lost all three replicas

@@ -6,6 +6,7 @@ mod archive_status;
 mod arguments;
 mod audit;
 mod backup;
+mod chain_rules;
 mod claims;
 mod completions;
 mod connection;
@@ -84,6 +85,9 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Operator(arguments) => run_parallel(operator::run_command(arguments, options)),
         Command::Member(arguments) => run_async(member::run_command(arguments, options)),
         Command::AddKey(arguments) => operator::add_key(arguments, options),
+        Command::SignTokenAuthority(arguments) => {
+            run_async(chain_rules::sign_token_authority(arguments, options))
+        }
         // The other commands print their own output.
         Command::Demo => return run_async(demo::run_demo(printer)),
         Command::Devnet(command) => {

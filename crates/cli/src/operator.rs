@@ -7,12 +7,13 @@ use buttonwood_client::ErrorCode;
 use buttonwood_client::messages::chain::WITHDRAWAL_LEASE_DURATION;
 use buttonwood_deployment::{AdmissionRequest, Publication, RegistryAdmin};
 use buttonwood_protocol::{
-    ChainId, CheckerId, KeyHolder, PublicKey, Quota, Registry, TokenId, TokenListing,
+    ChainId, CheckerId, KeyHolder, PublicKey, Quota, Registry, Signature, TokenId, TokenListing,
 };
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::GlobalOptions;
+use crate::chain_rules::{self, AuthorityArguments, OutflowLimitArguments};
 use crate::connection::open_deployment;
 use crate::devnet::Devnet;
 use crate::failure::Failure;
@@ -57,7 +58,7 @@ enum OperatorCommand {
     CloseChain { chain: ChainId },
     /// Certify a paused or closed chain's epochs again
     ResumeChain { chain: ChainId },
-    /// Raise chains to protocol version 2, which has references and records. It is irreversible, and
+    /// Raise chains to protocol version 2, which has references, records and outflow limits. It is irreversible, and
     /// no client of release 0.3.0 or earlier can then read the registry
     #[command(group(ArgGroup::new("selection").required(true)))]
     UpgradeChains {
@@ -75,6 +76,17 @@ enum OperatorCommand {
         /// [default: unchanged]
         #[arg(long)]
         burst_seconds: Option<u32>,
+    },
+    /// Limit how fast a token can leave a chain, whoever holds that chain's keys
+    SetOutflowLimit(OutflowLimitArguments),
+    /// Replace a chain's stolen or lost token authority
+    ReplaceTokenAuthority {
+        #[command(flatten)]
+        replacement: AuthorityArguments,
+        /// What the chain's holder got from `sign-token-authority` [default: sign with the chain's key
+        /// in this deployment]
+        #[arg(long, value_name = "SIGNATURE")]
+        chain_signature: Option<Signature>,
     },
     /// List a token, so that chains accept it by default; a listing is permanent
     ListToken {
@@ -192,6 +204,11 @@ pub async fn run_command(
         OperatorCommand::CloseChain { chain } => Some(chain),
         _ => None,
     };
+    let ruled_chain = match &arguments.command {
+        OperatorCommand::SetOutflowLimit(limit) => Some(limit.chain),
+        OperatorCommand::ReplaceTokenAuthority { replacement, .. } => Some(replacement.chain),
+        _ => None,
+    };
     let (is_admission, token_issuer) = match arguments.command {
         OperatorCommand::ListToken { token, .. } => (false, Some(token.issuer)),
         ref command => (matches!(command, OperatorCommand::AdmitChain { .. }), None),
@@ -200,17 +217,22 @@ pub async fn run_command(
     let admitted_chain = report["chain"].as_u64().filter(|_| is_admission);
     let lease_expiry = tokio::time::sleep(WITHDRAWAL_LEASE_DURATION);
     report["registry_version"] = admin.get_registry().get_version().0.into();
-    let publication = match token_issuer.or(admitted_chain.map(|id| ChainId(id as u32))) {
-        Some(chain) => admin.publish_to_hub_and_chain(chain).await,
-        None => admin.publish().await,
-    };
+    let publication =
+        match token_issuer.or(ruled_chain).or(admitted_chain.map(|id| ChainId(id as u32))) {
+            Some(chain) => admin.publish_to_hub_and_chain(chain).await,
+            None => admin.publish().await,
+        };
     let mut unreached_chains =
         publication.unreached_nodes.keys().filter_map(|node| node.get_chain());
     if closed_chain.is_some_and(|closed| unreached_chains.any(|chain| chain != closed)) {
         // A sequencer that has missed the push admits withdrawals to the closed chain until then.
         lease_expiry.await;
     }
-    Ok(add_publication(report, publication))
+    let report = add_publication(report, publication);
+    match ruled_chain {
+        Some(chain) => chain_rules::wait_for_rules(admin, chain, report).await,
+        None => Ok(report),
+    }
 }
 
 pub fn add_publication(mut report: Value, publication: Publication) -> Value {
@@ -259,6 +281,10 @@ async fn apply_change(
         }
         SetQuota { chain, exits_per_second, burst_seconds } => {
             admin.set_chain_quota(chain, exits_per_second, burst_seconds).await
+        }
+        SetOutflowLimit(limit) => return chain_rules::set_outflow_limit(admin, limit).await,
+        ReplaceTokenAuthority { replacement, chain_signature } => {
+            return chain_rules::replace_token_authority(admin, replacement, chain_signature).await;
         }
         ListToken { token, symbol, decimals, force } => {
             admin.list_token(TokenListing { token, symbol, decimals }, force).await
@@ -348,5 +374,6 @@ fn describe_registry(registry: &Registry) -> Value {
         "checkers": Vec::from_iter(checkers),
         "chains": Vec::from_iter(chains),
         "tokens": describe_listings(registry),
+        "outflow_limits": chain_rules::describe_outflow_limits(registry),
     })
 }

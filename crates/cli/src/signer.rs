@@ -117,14 +117,13 @@ impl Signer {
             true => self.client.submit(signed).await,
             false => self.client.submit_with_renewal(&self.wallet, signed).await,
         };
-        match result {
+        let registry = self.client.get_registry();
+        match result.map_err(|error| convert_error_amounts(error, issued_token, &registry)) {
             Ok(receipt) => Ok((transfer_id, receipt)),
             Err(error) if error.is_retriable() => {
                 Err(Failure::from(error).with_note(format!("the outcome is unknown: {advice}")))
             }
-            Err(error) => {
-                Err(convert_error_amounts(error, issued_token, &self.client.get_registry()).into())
-            }
+            Err(error) => Err(error.into()),
         }
     }
 

@@ -1,11 +1,12 @@
-//! `token list`, `token create` and `token mint`.
+//! `token`: lists, creates and mints tokens.
 
 use buttonwood_input::parse_amount;
-use buttonwood_protocol::{Action, Address, TokenId, TokenOperation};
+use buttonwood_protocol::{Action, Address, ChainId, TokenId, TokenOperation};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 
 use crate::arguments::{GlobalOptions, parse_address};
+use crate::chain_rules::{set_token_authority, show_rules};
 use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
 use crate::signer::{Signer, SignerArguments};
@@ -25,6 +26,18 @@ pub enum TokenCommand {
     },
     /// Issue more of the token CHAIN:INDEX, up to its cap
     Mint(IssuanceArguments),
+    /// Print a chain's token authority, and its outflow limits with what each allows now
+    Rules {
+        #[arg(long, env = "BUTTONWOOD_CHAIN")]
+        chain: ChainId,
+    },
+    /// Pass a chain's token authority to another wallet, as the current one
+    SetAuthority {
+        #[command(flatten)]
+        signer: SignerArguments,
+        #[arg(value_name = "ADDRESS", value_parser = parse_address)]
+        authority: Address,
+    },
 }
 
 #[derive(Args)]
@@ -57,6 +70,10 @@ pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Resu
             (issuance, Some(cap.as_ref().unwrap_or(&issuance.amount)))
         }
         TokenCommand::Mint(issuance) => (issuance, None),
+        TokenCommand::Rules { chain } => return show_rules(*chain, options).await,
+        TokenCommand::SetAuthority { signer, authority } => {
+            return set_token_authority(signer, *authority, options).await;
+        }
     };
     let signer = Signer::open(&issuance.signer, options).await?;
     let (registry, index) = (signer.client.get_registry(), issuance.index);

@@ -49,7 +49,9 @@ fn find_local_deposit(signed: &SignedOperation) -> Option<LocalDeposit> {
             let (index, amount) = operation.get_issuance();
             (true, recipient, TokenId { issuer: signed.operation.chain, index }, amount)
         }
-        Action::Withdraw { .. } | Action::SetRecords { .. } => return None,
+        Action::Withdraw { .. } | Action::SetRecords { .. } | Action::SetTokenAuthority { .. } => {
+            return None;
+        }
     };
     let (sender, transfer_id) = (signed.compute_sender(), signed.operation.transfer_id);
     let reference = signed.operation.action.get_local_reference().copied();

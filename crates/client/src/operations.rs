@@ -150,6 +150,18 @@ impl Client {
         self.execute_action(wallet, chain, transfer_id, action).await
     }
 
+    /// Like [`Self::withdraw`], to pass the token authority from `wallet` to `authority`.
+    pub async fn set_token_authority(
+        &self,
+        wallet: &Wallet,
+        chain: ChainId,
+        transfer_id: TransferId,
+        authority: Address,
+    ) -> Result<OperationReceipt, ApiError> {
+        let action = Action::SetTokenAuthority { authority };
+        self.execute_action(wallet, chain, transfer_id, action).await
+    }
+
     /// Verifies the receipts in the status. A withdrawal's status needs a gateway. A local
     /// operation's receipt holds only a content hash: check it with `OperationReceipt::is_for`.
     pub async fn get_transfer_status(

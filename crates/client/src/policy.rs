@@ -1,8 +1,9 @@
-//! Reads and sets a chain's claim policy.
+//! Reads and sets a chain's claim policy, and reads its rules.
 
 use buttonwood_api::field::{decode_field, encode_field};
 use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
+use buttonwood_messages::chain_rules::ChainRulesStatus;
 use buttonwood_protocol::{ChainId, PolicyUpdate, VersionedPolicy};
 
 use crate::failure::accept_field;
@@ -15,6 +16,15 @@ impl Client {
             let request = proto::GetClaimPolicyRequest { chain: Some(chain.0) };
             let response = server.stub.get_claim_policy(request).await?.into_owned();
             accept_field(decode_field("encoded", &response.encoded))
+        });
+        call.await
+    }
+
+    /// Returns the token authority and the outflow limits. No proof covers the result.
+    pub async fn get_chain_rules(&self, chain: ChainId) -> Result<ChainRulesStatus, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetChainRulesRequest { chain: Some(chain.0) };
+            accept_field(server.stub.get_chain_rules(request).await?.into_owned().try_into())
         });
         call.await
     }

@@ -1,16 +1,20 @@
-//! Adds a signing key to the nodes of a chain, a checker or the aggregator, ahead of a rotation.
+//! Adds a signing key to the nodes of a chain, a checker or the aggregator, ahead of a rotation, and
+//! signs with the key that a chain's nodes hold.
 
 use std::fs;
 use std::path::Path;
 
-use buttonwood_protocol::{ChainId, CheckerId, KeyHolder, NodeId, PublicKey, Registry};
+use buttonwood_protocol::{
+    AuthorityReplacement, ChainId, CheckerId, KeyHolder, NodeId, PublicKey, Registry,
+    RegistryError, Signature,
+};
 
 use crate::config::edit_config_text;
 use crate::error::{IoContext, refuse_change};
 use crate::files::{read_or_create_key_file, replace_key_file, sync_parent_directory};
 use crate::layout::get_added_key_file;
 use crate::placement::Placement;
-use crate::{Deployment, DeploymentError, NodeConfig};
+use crate::{Deployment, DeploymentError, NodeConfig, read_key_file};
 
 /// Returns the party whose key `key` is or was.
 pub(crate) fn find_key_holder(registry: &Registry, key: PublicKey) -> Option<KeyHolder> {
@@ -41,6 +45,40 @@ impl Deployment {
         deployment.write_signing_key(holder, key_file, is_forced)
     }
 
+    /// Signs with the chain's key in `registry`, which one of its replicas in this directory must hold.
+    pub fn sign_authority_replacement(
+        &self,
+        registry: &Registry,
+        replacement: AuthorityReplacement,
+    ) -> Result<Signature, DeploymentError> {
+        let chain = replacement.chain;
+        let record = registry.get_chain(chain).ok_or(RegistryError::UnknownChain(chain));
+        let public_key = record.map_err(refuse_change)?.key;
+        for node in self.list_holder_nodes(KeyHolder::Chain(chain)) {
+            let config_path = self.get_config_path(node);
+            for file in NodeConfig::read(&config_path)?.signing_key_files {
+                let key = read_key_file(&self.get_node_directory(node).join(file))?;
+                if key.get_public_key() == public_key {
+                    return Ok(replacement.sign(registry.get_network(), &key));
+                }
+            }
+        }
+        Err(refuse_change(format!(
+            "{} does not hold the key of chain {chain}; its holder runs `buttonwood \
+             sign-token-authority`, and the operator passes the result as --chain-signature",
+            self.get_root().display()
+        )))
+    }
+
+    /// Returns the nodes of `holder` whose files are in this directory.
+    fn list_holder_nodes(&self, holder: KeyHolder) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.list_records().iter().map(|signed| signed.record.node));
+        nodes.retain(|node| {
+            node.get_key_holder() == Some(holder) && self.get_config_path(*node).exists()
+        });
+        nodes
+    }
+
     /// The hosts of `holder` must not get the secret of another party, which may be about to use it.
     fn check_key_has_no_other_holder(
         &self,
@@ -63,10 +101,7 @@ impl Deployment {
         key_file: &Path,
         is_forced: bool,
     ) -> Result<(PublicKey, Vec<NodeId>), DeploymentError> {
-        let mut nodes = Vec::from_iter(self.list_records().iter().map(|signed| signed.record.node));
-        nodes.retain(|node| {
-            node.get_key_holder() == Some(holder) && self.get_config_path(*node).exists()
-        });
+        let nodes = self.list_holder_nodes(holder);
         if nodes.is_empty() {
             return Err(refuse_change(format!(
                 "{} holds no node of {holder}",

@@ -10,8 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use buttonwood_client::{Client, HubClient, MAX_HUB_PAYLOAD_BYTES, RetryPolicy};
 use buttonwood_protocol::{
     Amount, Certificate, ChainId, ChainState, CheckpointCache, ClaimBundle, EpochHeader,
-    EpochInput, ExecutedEpoch, Height, NoSource, Position, SecretKey, TokenId, TransferId,
-    VerifiedClaims, Withdrawal, Witness, decode, encode, measure_encoding, merge_claims,
+    EpochInput, ExecutedEpoch, Height, NoSource, OutflowLimit, OutflowTracker, Position, Registry,
+    SecretKey, TokenId, TransferId, VerifiedClaims, Withdrawal, Witness, decode, encode,
+    measure_encoding, merge_claims,
 };
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -180,7 +181,7 @@ impl Chain {
             ensure!(registry.get_chain(*destination).is_some(), "there is no chain {destination}");
             ensure!(!registry.is_chain_closed(*destination), "chain {destination} is closed");
         }
-        let (height, input) = (
+        let (height, mut input) = (
             header.height.next(),
             EpochInput {
                 timestamp_ms,
@@ -191,6 +192,7 @@ impl Chain {
                 ..EpochInput::default()
             },
         );
+        input.extension.outflow_limits = self.list_outflow_limits(&registry, &input)?;
         // An invalid input must never become durable: the chain could not get past it.
         let (epoch, previous) = self.state.execute(&input, &NoSource)?;
         let witness = Witness::new(previous, input);
@@ -200,8 +202,25 @@ impl Chain {
                 .expect("`new` has opened it");
             return self.certify_pending().await.map(|()| false);
         }
-        self.journal.write_record(&format!("input-{height}"), &encode(&witness.input))?;
+        self.journal.write_record(&format!("input-{height}"), &encode_input(&witness.input))?;
         self.finish_epoch(epoch, witness).await.map(|()| true)
+    }
+
+    /// Fails if the withdrawals of `input` exceed a limit that the operator has set.
+    fn list_outflow_limits(
+        &mut self,
+        registry: &Registry,
+        input: &EpochInput,
+    ) -> Result<Vec<(TokenId, OutflowLimit)>> {
+        let rules = registry.build_chain_rules(self.first_header.chain, input.registry_version);
+        let mut outflows = OutflowTracker::new(self.state.balances.list_outflow_levels(&NoSource)?);
+        outflows.set_limits(rules.outflow_limits);
+        let sources = input.claims.iter().flat_map(|claims| &claims.sources);
+        sources.flat_map(|it| &it.exits).for_each(|exit| outflows.add_credit(&exit.payment));
+        let outputs = Vec::from_iter(input.withdrawals.iter().map(|it| it.to_output()));
+        outflows.check_outputs(&outputs, input.timestamp_ms)?;
+        outflows.add_outputs(&outputs);
+        Ok(outflows.finish_epoch(input.timestamp_ms))
     }
 
     /// Replays the epochs that this process has not seen, and gets the last one certified.
@@ -209,7 +228,7 @@ impl Chain {
         while let Some(bytes) =
             self.journal.read_record(&format!("input-{}", self.get_height().next()))?
         {
-            let input = decode(&bytes)?;
+            let input = decode_input(&bytes)?;
             let (epoch, previous) = self.state.execute(&input, &NoSource)?;
             self.finish_epoch(epoch, Witness::new(previous, input)).await?;
         }
@@ -234,4 +253,14 @@ impl Chain {
         }
         Ok(())
     }
+}
+
+fn encode_input(input: &EpochInput) -> Vec<u8> {
+    encode(&(input, &input.extension))
+}
+
+/// A journal of release 0.3.0 has inputs without an extension.
+fn decode_input(bytes: &[u8]) -> Result<EpochInput> {
+    let extended = decode(bytes).map(|(input, extension)| EpochInput { extension, ..input });
+    Ok(extended.or_else(|_| decode(bytes))?)
 }

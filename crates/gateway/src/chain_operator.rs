@@ -3,6 +3,7 @@
 use buttonwood_api::field::{decode_field, encode_field, parse_chain};
 use buttonwood_api::proto;
 use buttonwood_messages::chain::{ClientId, GetClaimPolicy, GetIncomingExits, SetClaimPolicy};
+use buttonwood_messages::chain_rules::GetChainRules;
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{PolicyUpdate, Position, VersionedPolicy};
 
@@ -28,6 +29,15 @@ fn describe_policy(current: VersionedPolicy) -> proto::ClaimPolicyResponse {
 }
 
 impl Gateway {
+    pub async fn get_chain_rules(
+        &self,
+        client: ClientId,
+        request: proto::GetChainRulesRequest,
+    ) -> CallResult<proto::GetChainRulesResponse> {
+        let chain = parse_chain("chain", request.chain)?;
+        Ok((&self.call_chain(client, chain, 1, GetChainRules).await?).into())
+    }
+
     pub async fn get_claim_policy(
         &self,
         client: ClientId,

@@ -86,8 +86,11 @@ impl Gateway {
         };
         let action = self.call_chain(client, source, 1, call).await?;
         let sets_records = matches!(action, Some(Action::SetRecords { .. }));
+        let new_authority = action.as_ref().and_then(Action::get_new_authority);
         let (payments, mint) = match action {
-            None | Some(Action::SetRecords { .. }) => (Vec::new(), false),
+            None | Some(Action::SetRecords { .. } | Action::SetTokenAuthority { .. }) => {
+                (Vec::new(), false)
+            }
             Some(Action::Withdraw { outputs }) if outputs.len() > MAX_WITHDRAWAL_OUTPUTS => {
                 return Err(refuse_reply(source));
             }
@@ -107,6 +110,7 @@ impl Gateway {
             payments: payments.iter().map(Into::into).collect(),
             mint,
             sets_records,
+            new_token_authority: new_authority.map(|it| it.to_string()).unwrap_or_default(),
         })
     }
 

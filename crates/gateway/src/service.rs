@@ -189,6 +189,7 @@ impl proto::Buttonwood for ApiService {
         get_balance_tree(GetBalanceTreeRequest) -> GetBalanceTreeResponse = get_balance_tree;
         get_claim_policy(GetClaimPolicyRequest) -> ClaimPolicyResponse = get_claim_policy;
         set_claim_policy(SetClaimPolicyRequest) -> ClaimPolicyResponse = set_claim_policy;
+        get_chain_rules(GetChainRulesRequest) -> GetChainRulesResponse = get_chain_rules;
         get_incoming_exits(GetIncomingExitsRequest) -> GetIncomingExitsResponse
             = get_incoming_exits;
         get_chain_view(HubRequest) -> HubResponse = get_chain_view;

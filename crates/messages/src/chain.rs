@@ -19,6 +19,7 @@ use bytes::Bytes;
 use crate::batch_receipts::{ProveCredits, ProveOperations, ProvenItems};
 use crate::call::define_calls;
 use crate::call_batch::{BatchedReply, CallBatch, MAX_BATCH_CALLS};
+use crate::chain_rules::{ChainRulesStatus, GetChainRules};
 use crate::credit_waits::{MAX_WAITED_EXITS, WaitForCredits, WaitOutcome};
 use crate::health::{DeliveryReport, FindGapStart, GetDeliveryReport};
 use crate::listing::{
@@ -117,6 +118,7 @@ define_calls! {
     ListStatementEntries -> CursorPage<HistoryEntry, EntryId>,
     GetRecords -> #[borsh(deserialize_with = "read_list::<MAX_READ_RECORDS, _, _>")]
         Vec<Option<WalletRecord>>,
+    GetChainRules -> ChainRulesStatus,
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The

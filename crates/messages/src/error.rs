@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    CertificateError, ClaimError, LedgerError, OperationError, ParseError, SupplyError,
+    CertificateError, ClaimError, LedgerError, OperationError, OutflowError, ParseError,
+    SupplyError,
 };
 
 macro_rules! define_error_codes {
@@ -86,6 +87,10 @@ define_error_codes! {
     UpgradeRequired = "UPGRADE_REQUIRED", retriable: false;
     /// A record of the sender is not the one that the operation's guard or change expects.
     PreconditionFailed = "PRECONDITION_FAILED", retriable: false;
+    /// The withdrawal is larger than the capacity of its chain's outflow limit.
+    OutflowLimitExceeded = "OUTFLOW_LIMIT_EXCEEDED", retriable: false;
+    /// The chain's outflow limit allows the withdrawal only once it has refilled.
+    OutflowLimitReached = "OUTFLOW_LIMIT_REACHED", retriable: true;
 }
 
 impl fmt::Display for ErrorCode {
@@ -217,6 +222,22 @@ impl From<LedgerError> for ApiError {
             LedgerError::Supply(SupplyError::CapExceeded { .. }) => ErrorCode::SupplyCapExceeded,
         };
         Self::new(code, error)
+    }
+}
+
+impl From<OutflowError> for ApiError {
+    fn from(error: OutflowError) -> Self {
+        let OutflowError::LevelExceeded { required, available, refill_per_second, .. } = error
+        else {
+            return Self::new(ErrorCode::OutflowLimitExceeded, error);
+        };
+        let refill_ms =
+            (required.0 - available.0).saturating_mul(1_000).checked_div(refill_per_second.0);
+        let retry_after_ms = refill_ms
+            .unwrap_or(u128::MAX)
+            .clamp(DEFAULT_RETRY_AFTER_MS.into(), MAX_RETRY_DELAY.as_millis());
+        let error = Self::new(ErrorCode::OutflowLimitReached, error);
+        Self { retry_after_ms: retry_after_ms as u16, ..error }
     }
 }
 

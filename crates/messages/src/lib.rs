@@ -5,6 +5,7 @@ pub mod batch_receipts;
 mod call;
 pub mod call_batch;
 pub mod chain;
+pub mod chain_rules;
 pub mod checker;
 pub mod credit_waits;
 mod error;

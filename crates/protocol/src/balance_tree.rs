@@ -1,10 +1,13 @@
-//! The balance tree: what a chain holds of each token, and the supply of the tokens that it issues.
+//! The balance tree: what a chain holds of each token, the supply of the tokens that it issues, and the
+//! levels of its outflow limits.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
 
 use crate::map_key::{KeyKind, build_map_key};
-use crate::{Amount, ChainId, Hash, TokenId};
+use crate::{Amount, ChainId, Hash, OutflowLevel, TokenId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TokenSupply {
@@ -86,12 +89,22 @@ impl BalanceTree {
     ) -> Result<Option<TokenId>, MapError> {
         let mut tokens = Vec::new();
         for kind in [KeyKind::Balance, KeyKind::IssuedAmount] {
-            if let Some((key, _)) = self.0.find_successor(build_token_key(kind, start), nodes)? {
-                let token = TokenId { issuer: ChainId((key >> 64) as u32), index: key as u32 };
-                tokens.extend((build_token_key(kind, token) == key).then_some(token));
-            }
+            tokens.extend(self.find_token_of_kind(kind, build_token_key(kind, start), nodes)?);
         }
         Ok(tokens.into_iter().min())
+    }
+
+    /// Returns the token of the first key from `start_key` on, if that key is of `kind`.
+    fn find_token_of_kind(
+        &mut self,
+        kind: KeyKind,
+        start_key: u128,
+        nodes: &impl NodeSource,
+    ) -> Result<Option<TokenId>, MapError> {
+        Ok(self.0.find_successor(start_key, nodes)?.and_then(|(key, _)| {
+            let token = TokenId { issuer: ChainId((key >> 64) as u32), index: key as u32 };
+            (build_token_key(kind, token) == key).then_some(token)
+        }))
     }
 
     pub fn set_balance(
@@ -127,5 +140,42 @@ impl BalanceTree {
     ) -> Result<(), MapError> {
         self.0.put(build_token_key(KeyKind::IssuedAmount, token), supply.issued.0, nodes)?;
         self.0.put(build_token_key(KeyKind::SupplyCap, token), supply.cap.0, nodes)
+    }
+
+    pub fn get_outflow_level(
+        &mut self,
+        token: TokenId,
+        nodes: &impl NodeSource,
+    ) -> Result<Option<OutflowLevel>, MapError> {
+        let amount = self.0.get(build_token_key(KeyKind::OutflowLevel, token), nodes)?;
+        let time_ms = self.0.get(build_token_key(KeyKind::OutflowTime, token), nodes)?;
+        let Some((amount, time_ms)) = amount.zip(time_ms) else { return Ok(None) };
+        let error = MapError::Malformed("the time of an outflow level is above 2^64 - 1");
+        let updated_at_ms = time_ms.try_into().map_err(|_| error)?;
+        Ok(Some(OutflowLevel { amount: Amount(amount), updated_at_ms }))
+    }
+
+    pub fn set_outflow_level(
+        &mut self,
+        token: TokenId,
+        level: OutflowLevel,
+        nodes: &impl NodeSource,
+    ) -> Result<(), MapError> {
+        self.0.put(build_token_key(KeyKind::OutflowLevel, token), level.amount.0, nodes)?;
+        self.0.put(build_token_key(KeyKind::OutflowTime, token), level.updated_at_ms.into(), nodes)
+    }
+
+    /// Also lists the levels of limits that have ended, which a later limit continues.
+    pub fn list_outflow_levels(
+        &mut self,
+        nodes: &impl NodeSource,
+    ) -> Result<BTreeMap<TokenId, OutflowLevel>, MapError> {
+        let (kind, mut levels) = (KeyKind::OutflowLevel, BTreeMap::new());
+        let mut start_key = build_map_key(kind, ChainId(0), 0);
+        while let Some(token) = self.find_token_of_kind(kind, start_key, nodes)? {
+            levels.extend(self.get_outflow_level(token, nodes)?.map(|level| (token, level)));
+            start_key = build_token_key(kind, token) + 1;
+        }
+        Ok(levels)
     }
 }

@@ -9,13 +9,15 @@ use foldhash::HashMap;
 use crate::exit_tree::assign_positions;
 use crate::limits::{
     MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
-    MAX_UNSTORED_EPOCHS,
+    MAX_OUTFLOW_LIMITS, MAX_UNSTORED_EPOCHS,
 };
 use crate::nullifier_set::check_range;
+use crate::outflow::TokenFlow;
 use crate::{
-    Amount, BalanceTree, ChainId, CheckpointClaims, EpochHeader, Exit, Hash, Height, NullifierSet,
-    Position, ProtocolVersion, PrunedState, RegistryVersion, SupplyError, TokenId, TokenOperation,
-    Withdrawal, hash_epoch_exits, hash_exits, list_claim_runs,
+    Amount, BalanceTree, ChainId, CheckpointClaims, EpochExtension, EpochHeader, Exit, Hash,
+    Height, NullifierSet, OutflowLevel, Position, ProtocolVersion, PrunedState, RegistryVersion,
+    SupplyError, TokenId, TokenOperation, Withdrawal, hash_epoch_exits, hash_exits,
+    list_claim_runs,
 };
 
 /// All that an epoch adds to its chain.
@@ -30,6 +32,9 @@ pub struct EpochInput {
     pub token_operations: Vec<TokenOperation>,
     /// In ascending order of destination, then claim mode.
     pub withdrawals: Vec<Withdrawal>,
+    /// Not in this type's encoding. A witness of version 2 has it after the other fields.
+    #[borsh(skip)]
+    pub extension: EpochExtension,
 }
 
 impl EpochInput {
@@ -39,7 +44,10 @@ impl EpochInput {
         let mut credits = sources.flat_map(|claims| &claims.exits);
         let has_reference = self.withdrawals.iter().any(|it| it.payment.reference.is_some())
             || credits.any(|exit| exit.payment.reference.is_some());
-        if has_reference { ProtocolVersion::V2 } else { ProtocolVersion::V1 }
+        match has_reference || !self.extension.is_empty() {
+            true => ProtocolVersion::V2,
+            false => ProtocolVersion::V1,
+        }
     }
 }
 
@@ -71,6 +79,10 @@ pub enum EpochError {
     Overdraft(TokenId),
     #[error("the chain's balance of token {0} would pass 2^128 - 1")]
     BalanceOverflow(TokenId),
+    #[error("the outflow limits are not in strictly ascending order of token")]
+    OutflowLimitOrder,
+    #[error("the chain withdraws more of token {0} than its outflow limit allows")]
+    OutflowLimitExceeded(TokenId),
     #[error(transparent)]
     Supply(#[from] SupplyError),
     #[error(transparent)]
@@ -89,6 +101,8 @@ pub struct ExecutedEpoch {
     pub claim_log: MerkleLog,
     /// By level, the perfect subtrees of the exit tree that end with this epoch.
     pub completed_subtrees: Vec<Hash>,
+    /// The new level of each limit that the input lists.
+    pub outflow_levels: Vec<(TokenId, OutflowLevel)>,
 }
 
 /// The state to which a header commits.
@@ -152,7 +166,7 @@ impl ChainState {
 
         let credits = self.spend_claims(&input.claims, nodes)?;
         let exits = assign_positions(&previous, &input.withdrawals, &mut self.exit_cursors, nodes)?;
-        self.update_balances(&credits, input, nodes)?;
+        let outflow_levels = self.update_balances(&credits, input, nodes)?;
 
         let (exit_log, claim_log) = (build_exit_log(&exits), build_log(&credits));
         let (first_position, exit_count) = (previous.get_next_position(), exits.len() as u32);
@@ -182,7 +196,15 @@ impl ChainState {
         };
         let header = self.header.clone();
         Ok((
-            ExecutedEpoch { header, exits, exit_log, credits, claim_log, completed_subtrees },
+            ExecutedEpoch {
+                header,
+                exits,
+                exit_log,
+                credits,
+                claim_log,
+                completed_subtrees,
+                outflow_levels,
+            },
             PrunedState { header: previous, frontier, balances, nullifiers, exit_cursors },
         ))
     }
@@ -207,27 +229,30 @@ impl ChainState {
         Ok(credits)
     }
 
+    /// Returns the new outflow levels.
     fn update_balances(
         &mut self,
         credits: &[Exit],
         input: &EpochInput,
         nodes: &impl NodeSource,
-    ) -> Result<(), EpochError> {
+    ) -> Result<Vec<(TokenId, OutflowLevel)>, EpochError> {
         let mut flows = HashMap::<TokenId, Flow>::default();
         for Exit { payment, .. } in credits {
             flows.entry(payment.token).or_default().add_credit(payment.token, payment.amount)?;
         }
+        for Withdrawal { payment, .. } in &input.withdrawals {
+            let debit = &mut flows.entry(payment.token).or_default().debit;
+            *debit =
+                debit.checked_add(payment.amount).ok_or(EpochError::Overdraft(payment.token))?;
+        }
+        // Before the issuances join the credits, so that minting refills no limit.
+        let outflow_levels = self.update_outflow_levels(&flows, input, nodes)?;
         for operation in &input.token_operations {
             let (index, amount) = operation.get_issuance();
             let token = TokenId { issuer: self.header.chain, index };
             let supply = operation.apply(self.balances.get_supply(token, nodes)?)?;
             self.balances.set_supply(token, supply, nodes)?;
             flows.entry(token).or_default().add_credit(token, amount)?;
-        }
-        for Withdrawal { payment, .. } in &input.withdrawals {
-            let debit = &mut flows.entry(payment.token).or_default().debit;
-            *debit =
-                debit.checked_add(payment.amount).ok_or(EpochError::Overdraft(payment.token))?;
         }
         let mut flows = Vec::from_iter(flows);
         flows.sort_unstable_by_key(|(token, _)| u64::from(*token));
@@ -237,7 +262,26 @@ impl ChainState {
                 flow.credit.checked_sub(flow.debit).ok_or(EpochError::Overdraft(token))?;
             self.balances.set_balance(token, balance, nodes)?;
         }
-        Ok(())
+        Ok(outflow_levels)
+    }
+
+    fn update_outflow_levels(
+        &mut self,
+        flows: &HashMap<TokenId, Flow>,
+        input: &EpochInput,
+        nodes: &impl NodeSource,
+    ) -> Result<Vec<(TokenId, OutflowLevel)>, EpochError> {
+        Result::from_iter(input.extension.outflow_limits.iter().map(|&(token, limit)| {
+            let flow = flows.get(&token).map_or_else(TokenFlow::default, |flow| TokenFlow {
+                credited: flow.credit,
+                withdrawn: flow.debit,
+            });
+            let level = self.balances.get_outflow_level(token, nodes)?;
+            let level = limit.apply_flow(level, flow, input.timestamp_ms);
+            let level = level.ok_or(EpochError::OutflowLimitExceeded(token))?;
+            self.balances.set_outflow_level(token, level, nodes)?;
+            Ok((token, level))
+        }))
     }
 }
 
@@ -270,6 +314,7 @@ fn check_input(previous: &EpochHeader, input: &EpochInput) -> Result<Height, Epo
         ("claims", count_claims(&input.claims), MAX_EPOCH_CLAIMS),
         ("token operations", input.token_operations.len(), MAX_EPOCH_TOKEN_OPERATIONS),
         ("withdrawals", input.withdrawals.len(), MAX_EPOCH_EXITS),
+        ("outflow limits", input.extension.outflow_limits.len(), MAX_OUTFLOW_LIMITS),
     ] {
         if count > limit {
             return Err(EpochError::LimitExceeded { name, count, limit });
@@ -292,6 +337,9 @@ fn check_input(previous: &EpochHeader, input: &EpochInput) -> Result<Height, Epo
     let sequences = input.claims.iter().map(|claims| claims.checkpoint.checkpoint.sequence);
     if !sequences.is_sorted_by(|left, right| left < right) {
         return Err(EpochError::CheckpointOrder);
+    }
+    if !input.extension.outflow_limits.is_sorted_by(|left, right| left.0 < right.0) {
+        return Err(EpochError::OutflowLimitOrder);
     }
     Ok(height)
 }

@@ -23,6 +23,8 @@ pub const MAX_REFERENCE_BYTES: usize = 64;
 pub const MAX_RECORD_VALUE_BYTES: usize = 128;
 /// The most records that one operation sets.
 pub const MAX_RECORD_CHANGES: usize = 4;
+/// The most tokens of one chain that have an outflow limit.
+pub const MAX_OUTFLOW_LIMITS: usize = 256;
 /// The most exits of one claim bundle.
 pub const MAX_BUNDLE_EXITS: usize = 1_000;
 

@@ -12,6 +12,8 @@ pub(crate) enum KeyKind {
     Balance = 3,
     IssuedAmount = 4,
     SupplyCap = 5,
+    OutflowLevel = 7,
+    OutflowTime = 8,
 }
 
 pub(crate) fn build_map_key(kind: KeyKind, chain: ChainId, suffix: u64) -> u128 {

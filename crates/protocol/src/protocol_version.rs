@@ -6,7 +6,7 @@ use std::fmt;
 pub enum ProtocolVersion {
     /// That of releases 0.1.0 to 0.3.0.
     V1,
-    /// Adds references.
+    /// Adds references, records, outflow limits and changes of the token authority.
     V2,
 }
 

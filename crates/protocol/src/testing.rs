@@ -171,12 +171,17 @@ impl TestNetwork {
         )
     }
 
+    /// Appends the entry of `change`, which is no rotation of the aggregator's key.
+    pub fn apply_change(&mut self, change: RegistryChange) -> Result<(), crate::RegistryError> {
+        let update = self.sign_update(change);
+        self.registry.apply_entry(RegistryEntry { update, retirement: None })
+    }
+
     /// Appends the entry that upgrades `chains`.
     pub fn upgrade_chains(&mut self, chains: impl IntoIterator<Item = u32>) {
         let chains = chains.into_iter().map(ChainId).collect();
-        let update = self.sign_update(RegistryChange::UpgradeChains { chains });
-        let entry = RegistryEntry { update, retirement: None };
-        self.registry.apply_entry(entry).expect("the chains are listed, and not upgraded");
+        let result = self.apply_change(RegistryChange::UpgradeChains { chains });
+        result.expect("the chains are listed, and not upgraded");
     }
 
     /// Replaces the aggregator key of the genesis. Returns the log of the pinned checkpoints.

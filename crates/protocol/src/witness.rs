@@ -6,8 +6,8 @@ use buttonwood_merkle::map::{MerkleMap, NoSource, NodeSource, PrunedMap};
 use crate::limits::{MAX_EPOCH_CHECKPOINTS, MAX_WITNESS_BYTES};
 use crate::{
     CertificateError, ChainId, ChainState, CheckpointCache, ClaimError, DecodeError, EpochError,
-    EpochHeader, EpochInput, ExecutedEpoch, Hash, ProtocolVersion, Registry, RegistryVersion,
-    decode,
+    EpochExtension, EpochHeader, EpochInput, ExecutedEpoch, Hash, ProtocolVersion, Registry,
+    RegistryVersion, TokenId, decode,
 };
 
 /// The previous header, and exactly the part of its state that an epoch reads.
@@ -20,7 +20,7 @@ pub struct PrunedState {
     pub exit_cursors: PrunedMap,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Witness {
     /// The lowest protocol version that can encode `input`, so each epoch has one witness.
     pub version: u8,
@@ -28,8 +28,32 @@ pub struct Witness {
     pub input: EpochInput,
     /// One path for each checkpoint in `input.claims` whose key is retired, in order. They do not
     /// affect the header, so a committed epoch survives a key rotation.
-    #[borsh(deserialize_with = "decode_retirement_proofs")]
     pub retirement_proofs: Vec<Vec<Hash>>,
+}
+
+fn has_extension(witness_version: u8) -> bool {
+    witness_version >= ProtocolVersion::V2.to_number()
+}
+
+impl BorshSerialize for Witness {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, previous, input, retirement_proofs } = self;
+        (version, previous, input).serialize(writer)?;
+        if has_extension(*version) {
+            input.extension.serialize(writer)?;
+        }
+        retirement_proofs.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Witness {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, previous, mut input) = <(_, _, EpochInput)>::deserialize_reader(reader)?;
+        if has_extension(version) {
+            input.extension = EpochExtension::deserialize_reader(reader)?;
+        }
+        Ok(Self { version, previous, input, retirement_proofs: decode_retirement_proofs(reader)? })
+    }
 }
 
 /// An empty proof takes six times as much memory as encoding, so the count is checked first.
@@ -56,6 +80,10 @@ pub enum WitnessError {
         "a withdrawal has a reference, but registry version {version} does not upgrade chain {chain}"
     )]
     NotUpgraded { chain: ChainId, version: RegistryVersion },
+    #[error("the witness omits or alters the outflow limit that the registry sets for token {0}")]
+    OutflowLimitMismatch(TokenId),
+    #[error("new_authority is not the registry's replacement since the previous header's version")]
+    AuthorityMismatch,
     /// Never final: the verifier fetches that version and tries again.
     #[error("registry version {0} is not known here yet")]
     UnknownRegistryVersion(RegistryVersion),
@@ -171,6 +199,28 @@ impl Witness {
         chain.map_or(Ok(()), |chain| Err(WitnessError::NotUpgraded { chain, version }))
     }
 
+    /// Compares the extension with the registry.
+    fn verify_rules(&self, registry: &Registry) -> Result<(), WitnessError> {
+        let (previous, EpochInput { extension, withdrawals, .. }) =
+            (&self.previous.header, &self.input);
+        let mut rules = registry.build_chain_rules(previous.chain, self.input.registry_version);
+        if extension.new_authority != rules.find_new_authority(previous.registry_version) {
+            return Err(WitnessError::AuthorityMismatch);
+        }
+        let unlisted_limits = &mut rules.outflow_limits;
+        for (token, limit) in &extension.outflow_limits {
+            if unlisted_limits.remove(token) != Some(*limit) {
+                return Err(WitnessError::OutflowLimitMismatch(*token));
+            }
+        }
+        if unlisted_limits.is_empty() {
+            return Ok(());
+        }
+        let mut tokens = withdrawals.iter().map(|withdrawal| withdrawal.payment.token);
+        let unlisted = tokens.find(|token| unlisted_limits.contains_key(token));
+        unlisted.map_or(Ok(()), |token| Err(WitnessError::OutflowLimitMismatch(token)))
+    }
+
     fn verify_claims(
         &self,
         claim_leaves: &[Hash],
@@ -217,6 +267,7 @@ pub fn verify_witness_cached(
         return Err(WitnessError::UnsupportedVersion { found: witness.version, expected });
     }
     witness.verify_chains(registry)?;
+    witness.verify_rules(registry)?;
     let epoch = witness.execute()?;
     witness.verify_claims(epoch.claim_log.get_leaves(), registry, cache)?;
     Ok(epoch)

@@ -15,11 +15,6 @@ fn build_referenced(destination: u32, text: &str) -> Withdrawal {
     withdrawal
 }
 
-fn apply_change(network: &mut TestNetwork, change: RegistryChange) -> Result<(), RegistryError> {
-    let update = network.sign_update(change);
-    network.registry.apply_entry(RegistryEntry { update, retirement: None })
-}
-
 #[test]
 fn a_reference_follows_the_flags_and_only_text_decodes() {
     let plain = encode(&build_withdrawal(1, 1).payment);
@@ -92,7 +87,7 @@ fn an_invalid_upgrade_changes_nothing() {
     let mut network = build_network(ProtocolVersion::V1);
     let mut upgrade = |chains: &[u32]| {
         let chains = chains.iter().copied().map(ChainId).collect();
-        let result = apply_change(&mut network, RegistryChange::UpgradeChains { chains });
+        let result = network.apply_change(RegistryChange::UpgradeChains { chains });
         let is_upgraded = [0, 1].map(|chain| network.registry.is_chain_upgraded(ChainId(chain)));
         (result.err(), is_upgraded, network.registry.get_protocol_version().to_number())
     };
@@ -116,7 +111,7 @@ fn an_upgraded_genesis_upgrades_admitted_chains_with_replicas() {
             let (key, quota) = (derive_key("chain", chain).get_public_key(), Quota::default());
             let change =
                 RegistryChange::AdmitChain { key, quota, ledger_hash: [0; 32], has_replicas };
-            apply_change(&mut network, change).unwrap();
+            network.apply_change(change).unwrap();
         }
         let actual = [0, 3, 4].map(|chain| network.registry.is_chain_upgraded(ChainId(chain)));
         assert_eq!(actual, [is_upgraded, is_upgraded, false]);

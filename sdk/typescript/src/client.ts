@@ -100,6 +100,16 @@ export interface Balances {
   wallets: Map<string, bigint>[];
 }
 
+/** After the chain's latest committed epoch. */
+export interface ChainRules {
+  height: bigint;
+  /** Of that epoch's header. The chain has yet to adopt any later change of the registry. */
+  registryVersion: number;
+  tokenAuthority: string;
+  /** By token id. `available` is what the chain could withdraw at the header's timestamp. */
+  outflowLimits: Map<string, { capacity: bigint; refillPerSecond: bigint; available: bigint }>;
+}
+
 export class Client {
   readonly #caller: Caller;
   readonly #verifier: Verifier;
@@ -327,6 +337,29 @@ export class Client {
       const { results } = await service.getRecords(request, { signal });
       checkProof(results.length === request.keys.length, "expected one result for each key");
       return results.map(({ record }) => record && { runId: record.runId, value: record.value });
+    }, options);
+  }
+
+  /** Reads a chain's token authority and outflow limits. No proof covers them. */
+  getChainRules(chain: number, options?: CallOptions): Promise<ChainRules> {
+    return this.#caller.call(async (service, signal) => {
+      const response = await service.getChainRules({ chain }, { signal });
+      const { height, registryVersion, tokenAuthority } = response;
+      checkProof(
+        height !== undefined && registryVersion !== undefined,
+        "expected a height and a registry version",
+      );
+      const outflowLimits = new Map(
+        response.outflowLimits.map(({ token, capacity, refillPerSecond, available }) => [
+          token,
+          {
+            capacity: readAmount(capacity),
+            refillPerSecond: readAmount(refillPerSecond),
+            available: readAmount(available),
+          },
+        ]),
+      );
+      return { height, registryVersion, tokenAuthority, outflowLimits };
     }, options);
   }
 

@@ -4,6 +4,7 @@ export { formatAmount, MAX_AMOUNT, parseAmount } from "./amount.js";
 export type { Attempt, CallOptions, Service } from "./caller.js";
 export {
   type Balances,
+  type ChainRules,
   Client,
   type ClientOptions,
   type ExitId,

@@ -347,7 +347,7 @@ type UnnumberedDeposit = Pick<Deposit, "recipient" | "token" | "amount" | "refer
 
 function listLocalDeposits({ signer, operation }: SignedOperation): UnnumberedDeposit[] {
   const { chain, transferId, action } = operation;
-  if (action.kind === "withdraw" || action.kind === "setRecords") return [];
+  if (action.kind !== "transfer" && action.kind !== "issue") return [];
   const origin = { sender: computeAddress(signer), transferId };
   if (action.kind === "transfer") return [{ ...action, ...origin }];
   const { index, amount } = action.operation;

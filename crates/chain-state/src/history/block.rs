@@ -14,9 +14,9 @@ use buttonwood_merkle::log::compute_root_from_proof;
 use buttonwood_merkle::map::{MerkleMap, PrunedMap};
 use buttonwood_protocol::{
     Certificate, CertifiedEpoch, ChainId, Checkpoint, CheckpointClaims, CheckpointInclusion,
-    EpochInput, EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource, PrunedState,
-    RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Witness, assign_positions,
-    encode, hash_checkpoint_leaf,
+    EpochExtension, EpochInput, EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource,
+    PrunedState, RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Witness,
+    assign_positions, encode, hash_checkpoint_leaf,
 };
 use buttonwood_storage::decode_value;
 
@@ -46,6 +46,8 @@ struct CompactEpoch {
     claims: Vec<CompactClaims>,
     operations: Vec<SignedOperation>,
     inclusion: CompactInclusion,
+    #[borsh(skip)]
+    extension: EpochExtension,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -180,8 +182,9 @@ impl EpochBlock {
             index
         };
         let compact_epoch = |CertifiedEpoch { certificate, record }| {
-            let EpochInput { timestamp_ms, registry_version, stored_height, claims, .. } =
-                record.witness.input;
+            let EpochInput {
+                timestamp_ms, registry_version, stored_height, claims, extension, ..
+            } = record.witness.input;
             let compact_claims = |CheckpointClaims { checkpoint, mut sources, header_proof }| {
                 for claims in &mut sources {
                     claims.source.epoch_exit_root = Hash::default();
@@ -216,6 +219,7 @@ impl EpochBlock {
                 claims,
                 operations,
                 inclusion,
+                extension,
             }
         };
         let epochs = epochs.into_iter().map(compact_epoch).collect();
@@ -248,6 +252,7 @@ impl EpochBlock {
                     .collect::<Option<_>>()?,
                 token_operations: std::mem::take(&mut batch.token_operations),
                 withdrawals: std::mem::take(&mut batch.withdrawals),
+                extension: epoch.extension,
             };
             let (executed, previous) = state.execute(&input, &NoSource).ok()?;
             let CompactInclusion {

@@ -128,6 +128,7 @@ fn an_entry_of_the_first_release_is_archived_whole_as_that_release_did() {
         Default::default();
     let (parent_hash, ledger_changes) = (chain.machine.get_header_hash(), decode_value(&[0; 8]));
     let entry = EpochEntry {
+        extension: Default::default(),
         parent_hash,
         timestamp_ms,
         registry_version,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{
-    Certificate, CheckpointClaims, CheckpointInclusion, EpochInput, Exit, Height, LedgerBatch,
-    RegistryVersion, Witness, hash_operations,
+    Certificate, CheckpointClaims, CheckpointInclusion, EpochExtension, EpochInput, Exit, Height,
+    LedgerBatch, RegistryVersion, Witness, hash_operations,
 };
 use buttonwood_runtime::{join_computations, report_epoch_size};
 use buttonwood_storage::{StorageError, Store};
@@ -36,6 +36,7 @@ struct EpochContent<'a> {
     timestamp_ms: u64,
     registry_version: RegistryVersion,
     claims: Vec<CheckpointClaims>,
+    extension: EpochExtension,
     batch: LedgerBatch,
     items: EntryItems<'a>,
     form: HistoryForm,
@@ -84,6 +85,7 @@ impl ChainMachine {
                 timestamp_ms: rows.header.timestamp_ms,
                 registry_version: rows.header.registry_version,
                 claims: decoded.items.claims,
+                extension: rows.header.extension.clone(),
                 batch: decoded.items.batch,
                 items: EntryItems::Rows(&rows),
                 form: select_form(header.skips_block),
@@ -131,6 +133,7 @@ impl ChainMachine {
                 timestamp_ms: entry.timestamp_ms,
                 registry_version: entry.registry_version,
                 claims: entry.claims,
+                extension: entry.extension,
                 batch: LedgerBatch::from_hashes(operations, &hashes),
                 items: EntryItems::Operations(operations),
                 form,
@@ -150,6 +153,10 @@ impl ChainMachine {
         }
         for (key, record) in &summary.records {
             tables::RECORDS.put(store, key, record);
+        }
+        if let Some(authority) = summary.new_authority.or(content.extension.new_authority) {
+            let former = std::mem::replace(&mut self.token_authority, authority);
+            tables::FORMER_AUTHORITIES.put(store, &self.get_header().height.next(), &former);
         }
 
         let sources = content.claims.iter().flat_map(|claims| &claims.sources);
@@ -177,8 +184,15 @@ impl ChainMachine {
         stored_height: Height,
         cost: Duration,
     ) -> Arc<Epoch> {
-        let EpochContent { timestamp_ms, registry_version, claims, mut batch, items, form } =
-            content;
+        let EpochContent {
+            timestamp_ms,
+            registry_version,
+            claims,
+            extension,
+            mut batch,
+            items,
+            form,
+        } = content;
         let input = EpochInput {
             timestamp_ms,
             registry_version,
@@ -187,6 +201,7 @@ impl ChainMachine {
             claims,
             token_operations: take(&mut batch.token_operations),
             withdrawals: take(&mut batch.withdrawals),
+            extension,
         };
         let (executed, previous) = self.state.execute(&input, &StoredNodes(store)).expect(IS_VALID);
         let executed = Arc::new(executed);

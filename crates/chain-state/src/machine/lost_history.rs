@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::recovery::AcceptedLoss;
 use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
-use buttonwood_protocol::{Certificate, ChainGenesis, EpochHeader, Hash, Height, RegistryVersion};
+use buttonwood_protocol::{
+    Certificate, ChainGenesis, ChainRules, EpochHeader, Hash, Height, RegistryVersion,
+};
 use buttonwood_replication::ReplicatedState;
 use buttonwood_storage::{DataDirectory, StorageError, Store};
 
@@ -89,17 +91,22 @@ impl ChainMachine {
     }
 
     /// Likewise returns the next step towards replaying the epochs above `cut_height`, of which none
-    /// may store a certificate above that height.
+    /// may store a certificate above that height. `rules` are the chain's in the version of `loss`.
     pub fn plan_replay(
         &self,
         store: &Store,
         cut_height: Height,
         loss: AcceptedLoss,
+        rules: ChainRules,
     ) -> impl Future<Output = Result<Command, StorageError>> + use<> {
         let AcceptedLoss { cut_sequence, registry_version, .. } = loss;
         let rewind = Rewind { header_hash: self.header_hash, height: cut_height };
         let replay = Replay { rewind, cut_sequence, registry_version };
-        self.plan_step(store, cut_height, Command::Replay(replay))
+        let command = match rules == ChainRules::default() {
+            true => Command::Replay(replay),
+            false => Command::ReplayUnderRules(replay, rules),
+        };
+        self.plan_step(store, cut_height, command)
     }
 
     /// Returns `command`, which rewinds to `height`, or a recall that has to precede it.
@@ -133,7 +140,7 @@ impl ChainMachine {
         }
     }
 
-    pub(super) fn apply_replay(&mut self, store: &mut Store, replay: &Replay) {
+    pub(super) fn apply_replay(&mut self, store: &mut Store, replay: &Replay, rules: &ChainRules) {
         if !self.can_apply_rewind(store, &replay.rewind) {
             return;
         }
@@ -146,6 +153,9 @@ impl ChainMachine {
                 .claims
                 .retain(|claims| claims.checkpoint.checkpoint.sequence <= replay.cut_sequence);
             input.registry_version = replay.registry_version;
+            input.extension.outflow_limits = rules.outflow_limits.clone().into_iter().collect();
+            input.extension.new_authority =
+                rules.find_new_authority(self.get_header().registry_version);
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }

@@ -106,7 +106,7 @@ impl ReplayedChain {
         });
         let epoch = ReplayableEpoch { record, inclusions: inclusions.collect::<Result<_, _>>()? };
         let ReplicatedState { machine, store } = &mut self.state;
-        let command = Command::Epoch(machine.build_entry(store, epoch)).compress();
+        let command = Command::from_entry(machine.build_entry(store, epoch)).compress();
         if command.len() > MAX_COMMAND_BYTES {
             return Err(format!("exported epoch {height} exceeds {MAX_COMMAND_BYTES} bytes"));
         }

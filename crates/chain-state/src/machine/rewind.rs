@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use buttonwood_protocol::{CheckpointInclusion, EpochRecord, Height, RecordChange, TokenOperation};
+use buttonwood_protocol::{
+    CheckpointInclusion, EpochRecord, Height, OutflowTracker, RecordChange, TokenOperation,
+};
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
@@ -39,6 +41,10 @@ impl ChainMachine {
         let reverted = record.witness.revert(&mut self.state, &StoredNodes(store));
         let reverted = reverted.expect("the archive holds the witness of the applied header");
         self.header_hash = reverted.header.previous_hash;
+        if let Some(authority) = tables::FORMER_AUTHORITIES.get(store, &reverted.header.height) {
+            tables::FORMER_AUTHORITIES.delete(store, &reverted.header.height);
+            self.token_authority = authority;
+        }
 
         let mut changes = DraftLedger::default();
         let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
@@ -93,7 +99,7 @@ impl ChainMachine {
     }
 
     /// Applies the claims and operations of `epoch`, in their order and with its timestamp, as the
-    /// next epoch. It leaves out each operation that the ledger now refuses.
+    /// next epoch. It leaves out each operation that the ledger or an outflow limit now refuses.
     pub fn replay_epoch(
         &mut self,
         store: &mut Store,
@@ -104,18 +110,32 @@ impl ChainMachine {
         self.apply_entry(store, entry, form)
     }
 
-    pub(crate) fn build_entry(&self, store: &Store, epoch: ReplayableEpoch) -> EpochEntry {
+    pub(crate) fn build_entry(&mut self, store: &Store, epoch: ReplayableEpoch) -> EpochEntry {
         let EpochRecord { witness, mut operations } = epoch.record;
         let (input, mut changes) = (witness.input, DraftLedger::default());
+        let (mut extension, mut outflows) = (input.extension, OutflowTracker::default());
+        if !extension.outflow_limits.is_empty() {
+            outflows = OutflowTracker::new(self.list_outflow_levels(store));
+            outflows.set_limits(extension.outflow_limits.into_iter().collect());
+        }
         let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
-        for claims in input.claims.iter().flat_map(|claims| &claims.sources) {
-            claims.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
+        ledger.token_authority = extension.new_authority.unwrap_or(ledger.token_authority);
+        let sources = input.claims.iter().flat_map(|claims| &claims.sources);
+        for exit in sources.flat_map(|claims| &claims.exits) {
+            ledger.apply_credit(&exit.payment);
+            outflows.add_credit(&exit.payment);
         }
         operations.retain(|signed| {
-            let sender = signed.compute_sender();
-            ledger.apply_operation(sender, &signed.operation, input.timestamp_ms).is_ok()
+            let (sender, outputs) = (signed.compute_sender(), signed.operation.get_outputs());
+            let is_applied = outflows.check_outputs(outputs, input.timestamp_ms).is_ok()
+                && ledger.apply_operation(sender, &signed.operation, input.timestamp_ms).is_ok();
+            if is_applied {
+                outflows.add_outputs(outputs);
+            }
+            is_applied
         });
         drop(ledger);
+        extension.outflow_limits = outflows.finish_epoch(input.timestamp_ms);
         EpochEntry {
             parent_hash: self.header_hash,
             timestamp_ms: input.timestamp_ms,
@@ -125,6 +145,7 @@ impl ChainMachine {
             claims: input.claims,
             operations,
             ledger_changes: changes.into_changes(),
+            extension,
         }
     }
 }

@@ -4,8 +4,8 @@ use std::mem::take;
 use std::ops::Range;
 
 use buttonwood_protocol::{
-    Action, ChainId, CheckpointClaims, ClaimMode, Output, PaymentFlags, RegistryVersion,
-    SignedOperation, WalletKey, Witness,
+    Action, ChainId, CheckpointClaims, ClaimMode, EpochExtension, Output, PaymentFlags,
+    RegistryVersion, SignedOperation, WalletKey, Witness,
 };
 
 use super::extension::{Extension, append_extensions};
@@ -160,7 +160,12 @@ fn add_claim_tables(
 
 /// Appends the item section of an epoch. `assignment` is that of `operations`.
 pub fn append_items(
-    (chain, timestamp_ms, registry_version): (ChainId, u64, RegistryVersion),
+    (chain, timestamp_ms, registry_version, extension): (
+        ChainId,
+        u64,
+        RegistryVersion,
+        EpochExtension,
+    ),
     operations: &[SignedOperation],
     claims: Vec<CheckpointClaims>,
     assignment: &RowAssignment,
@@ -172,13 +177,18 @@ pub fn append_items(
     tables.add_bytes(&escapes);
     tables.add_bytes(&extensions);
     let tables = tables.into_shapes();
-    append_header(&ItemsHeader { chain, timestamp_ms, registry_version, tables }, bytes);
+    append_header(&ItemsHeader { chain, timestamp_ms, registry_version, extension, tables }, bytes);
 }
 
 /// Returns the item section of an epoch whose entry had no rows.
 pub fn encode_items(witness: &Witness, operations: &[SignedOperation]) -> Vec<u8> {
     let (input, mut bytes) = (&witness.input, Vec::new());
-    let header = (witness.previous.header.chain, input.timestamp_ms, input.registry_version);
+    let header = (
+        witness.previous.header.chain,
+        input.timestamp_ms,
+        input.registry_version,
+        input.extension.clone(),
+    );
     let assignment = RowAssignment::new(operations);
     append_items(header, operations, input.claims.clone(), &assignment, &mut bytes);
     bytes

@@ -102,7 +102,7 @@ pub fn encode_entry(
             + OPERATION_CAPACITY_BYTES * hashes.len()
             + CREDIT_CAPACITY_BYTES * (wallet_count as usize - hashes.len()),
     );
-    let header = (chain, entry.timestamp_ms, entry.registry_version);
+    let header = (chain, entry.timestamp_ms, entry.registry_version, entry.extension);
     append_items(header, &entry.operations, claims, &assignment, bytes);
 
     let mut wallets = Vec::new();

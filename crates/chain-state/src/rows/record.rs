@@ -33,6 +33,7 @@ pub fn regenerate_record(record: &[u8]) -> Result<EpochRecord, RowError> {
         claims,
         token_operations: batch.token_operations,
         withdrawals: batch.withdrawals,
+        extension: rows.header.extension.clone(),
     };
     Ok(EpochRecord { witness: Witness::new(previous, input), operations: rows.list_operations() })
 }

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimedExit, Operation, Output, Payment, PaymentFlags,
-    Position, PublicKey, RecordGuard, Reference, RegistryVersion, Signature, SignedOperation,
-    TokenId, TransferId, WalletKey, decode,
+    Action, Address, Amount, ChainId, ClaimedExit, EpochExtension, Operation, Output, Payment,
+    PaymentFlags, Position, PublicKey, RecordGuard, Reference, RegistryVersion, Signature,
+    SignedOperation, TokenId, TransferId, WalletKey, decode,
 };
 
 use super::extension::Extension;
@@ -19,6 +19,7 @@ pub struct ItemsHeader {
     pub chain: ChainId,
     pub timestamp_ms: u64,
     pub registry_version: RegistryVersion,
+    pub extension: EpochExtension,
     pub(super) tables: Vec<TableShape>,
 }
 

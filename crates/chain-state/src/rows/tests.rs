@@ -377,7 +377,10 @@ fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
         encoder.add_table(exits.into_iter());
         (0..3).for_each(|_| encoder.add_table(std::iter::empty::<u8>()));
         encoder.add_table(Vec::from_iter(tables.escapes.iterate_rows(section)).into_iter());
-        append_header(&ItemsHeader { tables: encoder.into_shapes(), ..rows.header }, &mut bytes);
+        append_header(
+            &ItemsHeader { tables: encoder.into_shapes(), ..rows.header.clone() },
+            &mut bytes,
+        );
         ItemRows::open(&bytes).unwrap().decode_items().err()
     };
     assert_eq!(decode_with_exits(&|_| {}), None);

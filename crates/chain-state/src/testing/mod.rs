@@ -101,7 +101,7 @@ impl TestChain {
     }
 
     /// Certifies the earlier epochs if the next one's height is even.
-    fn complete_epoch(
+    pub(crate) fn complete_epoch(
         &mut self,
         mut input: EpochInput,
         operations: Vec<SignedOperation>,

@@ -107,12 +107,13 @@ impl VerifiedOperation {
         (self.hashes.sender, self.signed.operation.transfer_id)
     }
 
-    /// Returns the wallets whose balance on this chain it can change. The two may be equal.
+    /// Returns the wallets whose balance or authority on this chain it can change. The two may be equal.
     pub fn get_wallets(&self) -> [Address; 2] {
         match self.signed.operation.action {
             Action::Transfer { recipient, .. }
             | Action::TransferWithReference { recipient, .. }
             | Action::Issue { recipient, .. } => [self.hashes.sender, recipient],
+            Action::SetTokenAuthority { authority } => [self.hashes.sender, authority],
             Action::Withdraw { .. } | Action::SetRecords { .. } => [self.hashes.sender; 2],
         }
     }

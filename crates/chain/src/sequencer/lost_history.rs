@@ -177,7 +177,11 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
         let height = state.machine.get_header().height;
         let step = match height > retained_height {
             true => state.machine.plan_rewind(&state.store, retained_height).boxed(),
-            false => state.machine.plan_replay(&state.store, cut_height, replayed_loss).boxed(),
+            false => {
+                let registry = chain.context.registry.get();
+                let rules = registry.build_chain_rules(chain.id, replayed_loss.registry_version);
+                state.machine.plan_replay(&state.store, cut_height, replayed_loss, rules).boxed()
+            }
         };
         drop(state);
         if Box::pin(next).await.map_err(report_failure)?.as_ref() != Some(&lost_header) {

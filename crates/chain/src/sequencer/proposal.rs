@@ -38,6 +38,7 @@ impl Proposal {
             claims: merge_claims(content.bundles),
             operations: content.operations,
             ledger_changes: ledger_writes.to_changes(),
+            extension: content.extension,
         };
         let (run, height, stored_height) = (self.run.id, content.height, self.stored_height);
         PreparedEpoch::new(

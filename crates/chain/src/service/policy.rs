@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_messages::chain::SetClaimPolicy;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{PolicyUpdate, VersionedPolicy};
+use buttonwood_protocol::{Address, PolicyUpdate, VersionedPolicy};
 
 use super::Call;
 use crate::handle::report_not_sequencer;
@@ -26,16 +26,23 @@ impl Call<'_> {
     ) -> Result<VersionedPolicy, ApiError> {
         call.check_limits()?;
         self.sequencer.check_first_certificate()?;
-        let next = self.authorize_update(call.update).await?;
+        let (signer, next) = self.verify_update(call.update).await?;
         let chain = &self.sequencer.chain;
-        if self.get_claim_policy().await?.version.checked_add(1) == Some(next.version) {
+        let is_next = self.get_claim_policy().await?.version.checked_add(1) == Some(next.version);
+        let is_authorized = signer == self.read_token_authority().await?;
+        if is_next && is_authorized {
             let command = Command::SetPolicy(next.clone()).compress();
             let result = chain.replica.propose(command).await;
             result.map_err(|error| report_not_sequencer(chain.id, error, error.leader))?;
         }
+        // Also for a former authority, whose update may have taken effect before it was replaced.
         let current = self.sequencer.get_policy();
         if *current == next || (next.version < current.version && self.was_replaced(&next).await?) {
             return Ok(next);
+        }
+        if !is_authorized {
+            let message = format!("{signer} is not the token authority of chain {}", chain.id);
+            return Err(ApiError::new(ErrorCode::PermissionDenied, message));
         }
         let message = format!(
             "the update is for version {}, but the policy of chain {} is at version {}",
@@ -58,28 +65,38 @@ impl Call<'_> {
         Ok(hash.await? == Some(policy.compute_hash(self.sequencer.chain.id)))
     }
 
-    async fn authorize_update(&self, update: PolicyUpdate) -> Result<VersionedPolicy, ApiError> {
+    /// A replacement in the registry counts before any epoch has it, because a paused chain makes none.
+    async fn read_token_authority(&self) -> Result<Address, ApiError> {
+        let chain = &self.sequencer.chain;
+        let (authority, version) = self
+            .epochs
+            .read_snapshot(self.client, 1, |state| {
+                Ok((state.token_authority, state.registry_version))
+            })
+            .await?;
+        let registry = chain.context.registry.get();
+        let rules = registry.build_chain_rules(chain.id, registry.get_version());
+        Ok(rules.find_new_authority(version).unwrap_or(authority))
+    }
+
+    /// Returns the update's signer and policy.
+    async fn verify_update(
+        &self,
+        update: PolicyUpdate,
+    ) -> Result<(Address, VersionedPolicy), ApiError> {
         let chain = &self.sequencer.chain;
         if update.chain != chain.id {
             let message = format!("the update is for chain {}, not {}", update.chain, chain.id);
             return Err(ApiError::new(ErrorCode::WrongChain, message));
         }
         let network = chain.context.endpoint.get_network_id();
-        let authority =
-            self.epochs.read_snapshot(self.client, 1, |state| Ok(state.token_authority)).await?;
         // In the client's queue, because anyone can send an invalid signature.
         let check = move || {
-            let signer = update.signer.compute_address();
-            if signer != authority {
-                let message =
-                    format!("{signer} is not the token authority of chain {}", update.chain);
-                return Err(ApiError::new(ErrorCode::PermissionDenied, message));
-            }
             if !update.has_valid_signature(network) {
                 let message = "the signature of the update is invalid";
                 return Err(ApiError::new(ErrorCode::InvalidSignature, message));
             }
-            Ok(update.next)
+            Ok((update.signer.compute_address(), update.next))
         };
         self.epochs.run_work(self.client, AUTHORIZATION_COST, check).await
     }

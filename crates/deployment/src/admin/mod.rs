@@ -3,6 +3,7 @@
 //! Every change first compares the registry with its goal, so it can be repeated after an
 //! interruption. It ends by pushing the registry and the node records to every node.
 
+mod chain_rules;
 mod chains;
 mod checkers;
 mod operator_key;

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
 use crate::{
-    ChainId, CheckerId, Hash, NetworkId, PublicKey, Quota, RegistryVersion, SecretKey, Signature,
-    TokenListing,
+    Address, ChainId, CheckerId, Hash, NetworkId, OutflowLimit, PublicKey, Quota, RegistryVersion,
+    SecretKey, Signature, TokenId, TokenListing,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,6 +63,19 @@ pub enum RegistryChange {
     /// that knows only version 1 cannot read the registry from then on.
     UpgradeChains {
         chains: Vec<ChainId>,
+    },
+    /// Limits the net outflow of `token` from the upgraded `chain`, or ends that limit.
+    SetOutflowLimit {
+        chain: ChainId,
+        token: TokenId,
+        limit: Option<OutflowLimit>,
+    },
+    /// Replaces a stolen or lost token authority of the upgraded `chain`, whose key has signed the
+    /// [`crate::AuthorityReplacement`].
+    ReplaceTokenAuthority {
+        chain: ChainId,
+        authority: Address,
+        chain_signature: Signature,
     },
 }
 

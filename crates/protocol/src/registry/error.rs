@@ -17,6 +17,16 @@ pub enum RegistryError {
     InvalidUpgrade,
     #[error("chain {0} already has protocol version 2")]
     AlreadyUpgraded(ChainId),
+    #[error(
+        "the change needs protocol version 2, to which the operator has not upgraded chain {0}"
+    )]
+    NotUpgraded(ChainId),
+    #[error("chain {0} runs other software, and has no token authority")]
+    NoTokenAuthority(ChainId),
+    #[error(
+        "the current key of chain {chain} has not signed this token authority for registry version {version}"
+    )]
+    InvalidChainSignature { chain: ChainId, version: RegistryVersion },
     #[error("checker {0} is not an active checker")]
     UnknownChecker(CheckerId),
     #[error("checker key {0} is already in the registry")]

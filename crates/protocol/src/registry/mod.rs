@@ -1,15 +1,17 @@
 //! The registry: chains, keys, quotas and listed tokens, as the genesis plus operator-signed updates.
 
+mod chain_rules;
 mod entry;
 mod error;
 mod fork;
 mod rules;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::chain_rules::{AuthorityReplacement, ChainRules};
 pub use self::entry::{KeyRetirement, RegistryChange, RegistryEntry, RegistryUpdate};
 pub use self::error::RegistryError;
 use crate::token_listing::TokenList;
@@ -87,6 +89,8 @@ pub struct Registry {
     /// The chain of [`Self::from_genesis_for_replica`].
     replica_chain: Option<ChainId>,
     token_list: TokenList,
+    /// By chain, the ascending versions that change its [`ChainRules`].
+    rule_versions: BTreeMap<ChainId, Vec<RegistryVersion>>,
 }
 
 impl Registry {
@@ -247,14 +251,16 @@ impl Registry {
             .is_some_and(|it| it <= version)
     }
 
-    /// Checks that `version` upgrades the chain of an `operation` that uses references or records, and
+    /// Checks that `version` upgrades the chain of an `operation` that needs protocol version 2, and
     /// the destination of each output with a reference.
     pub fn check_upgrades(
         &self,
         operation: &Operation,
         version: RegistryVersion,
     ) -> Result<(), OperationError> {
-        if operation.measure_references() + operation.measure_records() == 0 {
+        if operation.measure_references() + operation.measure_records() == 0
+            && operation.action.get_new_authority().is_none()
+        {
             return Ok(());
         }
         let referenced = operation.get_outputs().iter().filter(|it| it.reference.is_some());

@@ -1,14 +1,15 @@
 //! The rules by which the genesis and each entry change the registry.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::KeyPeriod;
 use crate::limits::{MAX_CHAINS, MAX_CHECKERS};
 use crate::token_listing::TokenList;
 use crate::{
-    ChainId, ChainRecord, CheckerRecord, EpochHeader, Genesis, KeyRetirement, ProtocolVersion,
-    PublicKey, Quota, Registry, RegistryChange, RegistryEntry, RegistryError, RegistryUpdate,
-    RegistryVersion, TokenListing,
+    AuthorityReplacement, ChainId, ChainRecord, CheckerRecord, EpochHeader, Genesis, KeyRetirement,
+    ProtocolVersion, PublicKey, Quota, Registry, RegistryChange, RegistryEntry, RegistryError,
+    RegistryUpdate, RegistryVersion, TokenListing,
 };
 
 fn check_key(key: PublicKey) -> Result<PublicKey, RegistryError> {
@@ -63,6 +64,7 @@ impl Registry {
             first_headers: Arc::default(),
             replica_chain,
             token_list: TokenList::default(),
+            rule_versions: BTreeMap::new(),
         };
         for key in &genesis.checker_keys {
             registry.add_checker(*key)?;
@@ -165,6 +167,13 @@ impl Registry {
                 self.checkers[usize::from(checker.0)].key = self.check_new_checker_key(key)?;
             }
             RegistryChange::UpgradeChains { ref chains } => self.upgrade_chains(chains, version)?,
+            RegistryChange::SetOutflowLimit { chain, token, limit } => {
+                self.set_outflow_limit((chain, token), limit.is_some(), version)?;
+            }
+            RegistryChange::ReplaceTokenAuthority { chain, authority, chain_signature } => {
+                let replacement = AuthorityReplacement { version, chain, authority };
+                self.replace_token_authority(replacement, chain_signature)?;
+            }
         }
         Ok(())
     }

@@ -160,7 +160,9 @@ impl<'a> Model<'a> {
                 self.records.entry(id).or_default().push((height, &change.record));
             }
             let (recipient, token, amount) = match signed.operation.action {
-                Action::Withdraw { .. } | Action::SetRecords { .. } => continue,
+                Action::Withdraw { .. }
+                | Action::SetRecords { .. }
+                | Action::SetTokenAuthority { .. } => continue,
                 Action::Transfer { recipient, token, amount }
                 | Action::TransferWithReference { recipient, token, amount, .. } => {
                     (recipient, token, amount)

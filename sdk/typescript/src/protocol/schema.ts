@@ -116,6 +116,8 @@ export const genesisCoder = struct({
   listedTokens: createListCoder(tokenListingCoder),
 });
 
+const outflowLimitCoder = struct({ capacity: amountCoder, refillPerSecond: amountCoder });
+
 const updateFields = {
   version: U32LE,
   change: createEnumCoder({
@@ -137,6 +139,16 @@ const updateFields = {
     rotateCheckerKey: struct({ checker: U16LE, key: publicKeyCoder }),
     revertCheckpoints: struct({ key: publicKeyCoder, keyVersion: U32LE }),
     upgradeChains: struct({ chains: createListCoder(U32LE) }),
+    setOutflowLimit: struct({
+      chain: U32LE,
+      token: tokenCoder,
+      limit: optional(bool, outflowLimitCoder),
+    }),
+    replaceTokenAuthority: struct({
+      chain: U32LE,
+      authority: addressCoder,
+      chainSignature: signatureCoder,
+    }),
   }),
 };
 const retirementFields = { checkpointCount: U64LE, checkpointsRoot: hashCoder };
@@ -190,6 +202,7 @@ const actionVariantCoder = createEnumCoder({
       }),
     ),
   }),
+  setTokenAuthority: struct({ authority: addressCoder }),
 });
 type ActionVariant = Decoded<typeof actionVariantCoder>;
 export type Action =
@@ -297,9 +310,12 @@ const sourceClaimsCoder = struct({
   exitProof: proofCoder,
 });
 
-/** Decoded only to reach the operations that follow it. */
-const witnessCoder = struct({
-  version: U8,
+const epochExtensionCoder = struct({
+  outflowLimits: createListCoder(struct({ token: tokenCoder, limit: outflowLimitCoder })),
+  newAuthority: optional(bool, addressCoder),
+});
+
+const witnessFields = {
   previous: struct({
     header: headerCoder,
     frontier: proofCoder,
@@ -322,7 +338,14 @@ const witnessCoder = struct({
     tokenOperations: createListCoder(tokenOperationCoder),
     withdrawals: createListCoder(struct({ destination: U32LE, payment: paymentCoder })),
   }),
-  retirementProofs: createListCoder(proofCoder),
+};
+const retirementProofs = createListCoder(proofCoder);
+
+/** Decoded only to reach the operations that follow it. Its first byte is its version. */
+const witnessCoder = createEnumCoder({
+  version0: struct({}),
+  version1: struct({ ...witnessFields, retirementProofs }),
+  version2: struct({ ...witnessFields, extension: epochExtensionCoder, retirementProofs }),
 });
 
 export const certifiedEpochCoder = struct({

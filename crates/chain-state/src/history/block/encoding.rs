@@ -22,6 +22,8 @@ const MAX_ID_TIME_DISTANCE_MS: u64 = 1 << 28;
 const VERBATIM_ACTION_TAG: u8 = 3;
 /// The bit that announces a guard.
 const GUARDED_ACTION_TAG: u8 = 4;
+/// The bit above an epoch's registry version that announces its extension.
+const EXTENSION_TAG: u64 = 1 << u32::BITS;
 
 impl EpochBlock {
     /// Returns `None` if an index is outside its Merkle log.
@@ -234,9 +236,17 @@ impl<C: BitCoder> BlockCoder<C> {
             claims,
             operations,
             inclusion,
+            extension,
         } = epoch;
         self.bits.code_next(timestamp_ms, &mut self.last.timestamp_ms)?;
-        self.code_registry_version(registry_version)?;
+        let mut tagged_version =
+            u64::from(registry_version.0) | if extension.is_empty() { 0 } else { EXTENSION_TAG };
+        self.bits.code_difference(&mut tagged_version, self.last.registry_version.0.into())?;
+        registry_version.0 = (tagged_version & !EXTENSION_TAG).try_into().ok()?;
+        self.last.registry_version = *registry_version;
+        if tagged_version & EXTENSION_TAG != 0 {
+            self.code_verbatim(extension)?;
+        }
         self.bits.code_next(&mut stored_height.0, &mut self.last.stored_height)?;
         self.code_list(
             claims,

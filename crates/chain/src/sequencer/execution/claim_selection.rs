@@ -84,6 +84,7 @@ impl Execution<'_> {
             let mut ledger = self.open_ledger();
             bundle.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
             drop(ledger);
+            bundle.exits.iter().for_each(|exit| self.executor.outflows.add_credit(&exit.payment));
             self.executor.draft.push_bundle(bundle);
             if let ClaimOrigin::Client(_) = origin {
                 self.record_execution_time();

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use buttonwood_delivery::CREDIT_WINDOW;
 use buttonwood_protocol::limits::{
     MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
-    MAX_MAP_UPDATE_BYTES, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
+    MAX_MAP_UPDATE_BYTES, MAX_OUTFLOW_LIMITS, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
-    Action, Amount, ChainId, Checkpoint, Hash, Height, Operation, OperationHashes, RegistryVersion,
-    SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
+    Action, Amount, ChainId, Checkpoint, EpochExtension, Hash, Height, Operation, OperationHashes,
+    RegistryVersion, SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tokio::time::Instant;
@@ -23,6 +23,8 @@ use crate::state::tables::ItemLocation;
 
 /// The most runs of claims, tokens and destinations together in one epoch.
 const MAX_MAP_UPDATES: usize = 3_300;
+/// An outflow limit has two keys in the balance tree. They and its copy in the witness fit one update.
+const MAP_UPDATES_PER_OUTFLOW_LIMIT: usize = 1;
 /// A source's credit returns only with the commit. With this much of it in the draft, the source
 /// is about to stop. A backlog has less credit in flight.
 const MAX_HELD_CREDIT: u64 = CREDIT_WINDOW / 2;
@@ -46,7 +48,8 @@ const FIXED_WITNESS_BYTES: usize = 4_096;
 const _: () = {
     assert!(MAX_EPOCH_BYTES / OUTPUT_BYTES <= MAX_EPOCH_EXITS);
     assert!(MAX_EPOCH_BYTES / CLAIM_BYTES <= MAX_EPOCH_CLAIMS);
-    assert!(2 * MAX_WITHDRAWAL_OUTPUTS <= MAX_MAP_UPDATES);
+    let limit_updates = MAX_OUTFLOW_LIMITS * MAP_UPDATES_PER_OUTFLOW_LIMIT;
+    assert!(2 * MAX_WITHDRAWAL_OUTPUTS + limit_updates <= MAX_MAP_UPDATES);
     let map_bytes = MAX_MAP_UPDATES * MAX_MAP_UPDATE_BYTES;
     // A key rotation can add a retirement proof for each checkpoint: a length and up to 64 hashes.
     let proof_bytes = MAX_EPOCH_CHECKPOINTS * (4 + 64 * size_of::<Hash>());
@@ -74,6 +77,7 @@ pub struct EpochContent {
     pub operations: Vec<SignedOperation>,
     pub operation_hashes: Vec<OperationHashes>,
     pub bundles: Vec<VerifiedClaims>,
+    pub extension: EpochExtension,
     pub exit_count: u64,
     pub byte_count: usize,
     /// When the sequencer received the first of `operations`.
@@ -87,6 +91,8 @@ pub struct Draft {
     pub overlay: Overlay,
     pub status: DraftStatus,
     pub max_bytes: usize,
+    /// Of the chain, whether or not the draft has their tokens.
+    pub outflow_limit_count: usize,
     /// The earliest `valid_until_ms` of the operations, which the timestamp may not pass.
     max_timestamp_ms: u64,
     destinations: HashSet<ChainId>,
@@ -120,6 +126,7 @@ impl Draft {
             overlay: Overlay { height, operation_indexes, ..Overlay::default() },
             status: DraftStatus::default(),
             max_bytes,
+            outflow_limit_count: 0,
             max_timestamp_ms: u64::MAX,
             destinations: HashSet::default(),
             token_operation_count: 0,
@@ -140,7 +147,10 @@ impl Draft {
 
     fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
         let Overlay { claim_runs, inflows, .. } = &self.overlay;
-        let map_updates = claim_runs.len() + inflows.len() + self.destinations.len();
+        let map_updates = claim_runs.len()
+            + inflows.len()
+            + self.destinations.len()
+            + MAP_UPDATES_PER_OUTFLOW_LIMIT * self.outflow_limit_count;
         self.content.byte_count + byte_count <= self.max_bytes
             && map_updates + map_update_count <= MAX_MAP_UPDATES
             && self.content.exit_count as usize + MAX_WITHDRAWAL_OUTPUTS <= MAX_EPOCH_TRANSFERS

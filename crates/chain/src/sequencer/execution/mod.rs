@@ -19,10 +19,11 @@ use std::time::Duration;
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, EpochHeader, Height, Ledger, LedgerState, Registry, TokenId,
-    VersionedPolicy,
+    Address, Amount, ChainId, EpochHeader, Height, Ledger, LedgerState, OutflowTracker, Registry,
+    RegistryVersion, TokenId, VersionedPolicy,
 };
 use buttonwood_runtime::map_computations;
+use buttonwood_storage::Store;
 use foldhash::HashMap;
 use tokio::time::Instant;
 
@@ -37,7 +38,9 @@ use self::refusal_table::RefusalTable;
 pub use self::view::AppliedView;
 use super::confirmed_time::AdmissionTime;
 use super::job::{Job, PendingReply, VerifiedJob};
-use crate::state::{DraftLedger, LedgerWrites, Refusal, RefusalChanges};
+use crate::state::{
+    ChainMachine, DraftLedger, LedgerWrites, RefusalChanges, list_refusals, list_revived_refusals,
+};
 
 /// How often deliveries that wait for their source's budget are tried again.
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,7 +52,11 @@ const LOOKUP_COST: Duration = Duration::from_micros(10);
 /// What the applied state lacks: the sealed epochs that are not applied yet, and the draft.
 pub struct Executor {
     chain: ChainId,
+    /// After the draft's operations.
     token_authority: Address,
+    /// The registry version that has last changed the rules which `outflows` and the draft follow.
+    rules_version: RegistryVersion,
+    outflows: OutflowTracker,
     draft: Draft,
     /// Of consecutive heights below the draft's, from at most one above the applied height.
     overlays: VecDeque<Overlay>,
@@ -113,12 +120,11 @@ struct Execution<'a> {
 }
 
 impl Executor {
-    /// Starts after the applied `header`, with the refusal records that are stored then.
+    /// Starts after the applied `header`, which is that of `machine`.
     pub fn new(
         header: &EpochHeader,
-        token_authority: Address,
-        refusals: Vec<Refusal>,
-        revived_refusals: Vec<Refusal>,
+        machine: &mut ChainMachine,
+        store: &Store,
         max_epoch_bytes: usize,
     ) -> Self {
         let parent = EpochContent {
@@ -129,12 +135,17 @@ impl Executor {
         };
         Self {
             chain: header.chain,
-            token_authority,
+            token_authority: machine.get_token_authority(),
+            rules_version: RegistryVersion(0),
+            outflows: OutflowTracker::new(machine.list_outflow_levels(store)),
             draft: Draft::new(&parent, max_epoch_bytes),
             overlays: VecDeque::new(),
             ledger: DraftLedger::default(),
-            refusals: RefusalTable::new(refusals, header.timestamp_ms)
-                .with_revived_records(revived_refusals),
+            refusals: RefusalTable::new(
+                list_refusals(store, None, usize::MAX),
+                header.timestamp_ms,
+            )
+            .with_revived_records(list_revived_refusals(store, header.timestamp_ms)),
             quota_queue: QuotaQueue::default(),
             budgets: ClaimBudgets::default(),
             budget_retry_at: None,
@@ -155,8 +166,10 @@ impl Executor {
 
     /// Ends the draft and starts the next one. It copies no item.
     pub fn seal_draft(&mut self, certified_timestamp_ms: u64, now: Instant) -> SealedDraft {
-        let next = Draft::new(&self.draft.content, self.draft.max_bytes);
-        let Draft { content, overlay, .. } = std::mem::replace(&mut self.draft, next);
+        let mut next = Draft::new(&self.draft.content, self.draft.max_bytes);
+        next.outflow_limit_count = self.draft.outflow_limit_count;
+        let Draft { mut content, overlay, .. } = std::mem::replace(&mut self.draft, next);
+        content.extension.outflow_limits = self.outflows.finish_epoch(content.timestamp_ms);
         self.overlays.push_back(overlay);
         let ledger_writes = self.ledger.seal_writes(content.height);
         let add_elapsed_time = |(instant, time_ms): (Instant, u64)| {
@@ -169,6 +182,29 @@ impl Executor {
             ledger_writes,
             refusals: self.refusals.take_changes(certified_timestamp_ms),
         }
+    }
+
+    /// Makes the draft follow the chain's rules in `registry`. Returns false if they have changed, and the
+    /// draft has items that the earlier ones admitted.
+    fn adopt_rules(&mut self, registry: &Registry) -> bool {
+        let (rules_version, content) =
+            (registry.get_rules_version(self.chain), &mut self.draft.content);
+        if rules_version == self.rules_version {
+            return true;
+        }
+        if !content.operations.is_empty() || !content.bundles.is_empty() {
+            return false;
+        }
+        let rules = registry.build_chain_rules(self.chain, rules_version);
+        if let Some(authority) = rules.find_new_authority(content.registry_version) {
+            (self.token_authority, content.extension.new_authority) = (authority, Some(authority));
+        }
+        // A change binds a thief only once it is in a certified header.
+        self.draft.status.has_work |= rules_version > content.registry_version;
+        self.outflows.set_limits(rules.outflow_limits);
+        self.draft.outflow_limit_count = self.outflows.get_limit_count();
+        self.rules_version = rules_version;
+        true
     }
 
     fn iterate_overlays(&self) -> impl Iterator<Item = &Overlay> {
@@ -213,6 +249,10 @@ impl ExecutionTask {
         let Self { mut executor, mut jobs, quota, now } = self;
         executor.overlays.retain(|overlay| overlay.height > view.height);
         executor.ledger.advance_base(&view.store, view.height, now);
+        if !executor.adopt_rules(&rules.registry) {
+            executor.draft.status.is_full = true;
+            return ExecutionResult { executor, remainder: jobs, replies: Vec::new() };
+        }
         executor.draft.renew_header(rules);
         executor.quota_queue.remove_expired(now);
         prefetch_operations(&mut jobs, view, &mut executor.ledger);

@@ -145,7 +145,7 @@ impl Execution<'_> {
         }
     }
 
-    /// Returns whether the sender holds the first token that it pays, or is the authority that issues.
+    /// Returns whether the sender holds the first token that it pays, or is the authority that the action needs.
     fn is_sender_funded(&mut self, verified: &VerifiedOperation) -> bool {
         let sender = verified.hashes.sender;
         let token = match &verified.signed.operation.action {
@@ -153,7 +153,9 @@ impl Execution<'_> {
             Action::Transfer { token, .. }
             | Action::TransferWithReference { token, .. }
             | Action::SetRecords { held_token: token, .. } => Some(*token),
-            Action::Issue { .. } => return sender == self.executor.token_authority,
+            Action::Issue { .. } | Action::SetTokenAuthority { .. } => {
+                return sender == self.executor.token_authority;
+            }
         };
         token.is_some_and(|token| self.open_ledger().state.get_balance(sender, token).0 > 0)
     }
@@ -169,6 +171,14 @@ impl Execution<'_> {
         self.rules.registry.check_open_destinations(operation)?;
         let registry_version = self.executor.draft.content.registry_version;
         self.rules.registry.check_upgrades(operation, registry_version)?;
+        let timestamp_ms = self.executor.draft.content.timestamp_ms;
+        if let Err(error) =
+            self.executor.outflows.check_outputs(operation.get_outputs(), timestamp_ms)
+        {
+            // A withdrawal that cannot be paid does not wait for the limit.
+            self.open_ledger().check_withdrawal(sender, operation)?;
+            return Err(error.into());
+        }
         self.check_quota(client, operation.get_outputs().len() as u64)?;
         if let Action::Issue { operation: issue, .. } = operation.action
             && sender == self.executor.token_authority
@@ -177,8 +187,12 @@ impl Execution<'_> {
             issue.apply(self.open_ledger().state.get_supply(index)).map_err(LedgerError::from)?;
             self.reserve_holding(TokenId { issuer: operation.chain, index }, amount)?;
         }
-        let timestamp_ms = self.executor.draft.content.timestamp_ms;
-        Ok(self.open_ledger().apply_operation(sender, operation, timestamp_ms)?)
+        self.open_ledger().apply_operation(sender, operation, timestamp_ms)?;
+        self.executor.outflows.add_outputs(operation.get_outputs());
+        if let Some(authority) = operation.action.get_new_authority() {
+            self.executor.token_authority = authority;
+        }
+        Ok(())
     }
 
     fn check_quota(&mut self, client: ClientId, output_count: u64) -> Result<(), ApiError> {

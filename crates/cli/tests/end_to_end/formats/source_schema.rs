@@ -66,8 +66,10 @@ fn format_field(field: &Field, codec: &str) -> String {
     format!("{}{name}{}", format_attributes(&field.attrs, codec), format_tokens(&field.ty))
 }
 
+/// Leaves out the fields that Borsh does not encode.
 fn format_fields(fields: &Fields, codec: &str) -> String {
-    Vec::from_iter(fields.iter().map(|field| format_field(field, codec))).join(", ")
+    let fields = fields.iter().map(|field| format_field(field, codec));
+    Vec::from_iter(fields.filter(|field| !field.starts_with("#[borsh(skip)]"))).join(", ")
 }
 
 fn split_words(text: &str) -> impl Iterator<Item = &str> {

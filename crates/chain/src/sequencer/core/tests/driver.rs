@@ -39,7 +39,7 @@ use crate::sequencer::execution::{AppliedView, ExecutionTask, Executor, Rules};
 use crate::sequencer::job::{ClaimJob, ClaimOrigin, Job, OperationJob};
 use crate::sequencer::verifier::Verifier;
 use crate::state::testing::TestChain;
-use crate::state::{PreparedEpochs, RunId, SequencerRun, list_refusals, tables};
+use crate::state::{PreparedEpochs, RunId, SequencerRun, tables};
 
 /// What the wallet that signs every operation starts with.
 pub const BALANCE: u128 = 1 << 40;
@@ -100,14 +100,8 @@ impl Run {
         let inclusions =
             certificates[stored_height.0 as usize..].iter().map(|it| it.inclusion.clone());
         certification.add_inclusions(stored_height.next(), inclusions.collect()).unwrap();
-        let refusals = list_refusals(&chain.store, None, usize::MAX);
-        let executor = Executor::new(
-            machine.get_header(),
-            get_wallet(),
-            refusals,
-            Vec::new(),
-            settings.max_epoch_bytes,
-        );
+        let (header, machine) = (machine.get_header().clone(), &mut chain.machine);
+        let executor = Executor::new(&header, machine, &chain.store, settings.max_epoch_bytes);
         let identity = SequencerRun { id: RunId(id), base_hash: machine.get_header_hash() };
         Self {
             identity,
