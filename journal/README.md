@@ -114,6 +114,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Fewer tasks and threads in a replica](replication/replica-loop.md)
 - [The cost of replicating a small epoch](replication/replication-cost.md)
 - [Replication](replication/replication.md)
+- [Rolling upgrades](replication/rolling-upgrades.md)
 - [The restart gate](replication/restart-gate.md)
 - [Slow disks and slow checkers](replication/slow-disks.md)
 

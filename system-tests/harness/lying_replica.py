@@ -13,7 +13,7 @@ from harness.api import Json
 from harness.network import Network
 from harness.node_tls import TlsStream
 
-NODE_PROTOCOL_VERSION, CHAIN_SERVICE_ID = 4, 18
+FORMAT_VERSION, CHAIN_SERVICE_ID = 4, 18
 PING, PONG, REQUEST, RESPONSE, SERIES_REQUEST = 0, 1, 4, 5, 8
 OK = b"\1"
 # Variant indexes of ChainRequest and ChainReply.
@@ -65,7 +65,7 @@ def build_response(request: bytes, answer_call: AnswerCall) -> bytes:
 
 async def serve_replica(config_file: Path, answer_call: AnswerCall) -> None:
     config, key, record = load_identity(config_file)
-    hello = struct.pack("<H", NODE_PROTOCOL_VERSION) + OK + bytes.fromhex(config["network"]) + record
+    hello = struct.pack("<HH", FORMAT_VERSION, FORMAT_VERSION) + OK + bytes.fromhex(config["network"]) + record
 
     async def serve_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         stream = TlsStream(reader, writer)

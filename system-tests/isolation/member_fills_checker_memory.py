@@ -9,7 +9,7 @@ import struct
 import time
 
 from harness.devnet import Devnet
-from harness.lying_replica import NODE_PROTOCOL_VERSION, REQUEST, admit_lying_member, load_identity
+from harness.lying_replica import FORMAT_VERSION, REQUEST, admit_lying_member, load_identity
 from harness.node_tls import TlsStream
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
@@ -25,10 +25,10 @@ async def open_request(address, config_file):
     config, key, record = load_identity(config_file)
     stream = TlsStream(*await asyncio.open_connection(*address.split(":")))
     await stream.connect(key)
-    hello = struct.pack("<H", NODE_PROTOCOL_VERSION) + bytes.fromhex(config["network"]) + record
+    hello = struct.pack("<HH", FORMAT_VERSION, FORMAT_VERSION) + bytes.fromhex(config["network"]) + record
     hello += struct.pack("<BHB", 2, 0, CHECKER_SERVICE_ID)  # NodeId::Checker(0)
     stream.write_bytes(struct.pack("<H", len(hello)) + hello)
-    assert (await stream.read_hello())[4] == 1, "the checker refused the handshake"
+    assert (await stream.read_hello())[6] == 1, "the checker refused the handshake"
     stream.write_bytes(struct.pack("<IBQ", REQUEST_BYTES, REQUEST, 0))
     for size in [1 << 20] * 47 + [(1 << 20) - 1]:
         stream.write_bytes(bytes(size))

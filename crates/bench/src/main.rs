@@ -47,7 +47,7 @@ enum Command {
     Monitor(MonitorOptions),
     /// Records the start or end of a fault that you perform during a `run`.
     MarkFault(MarkFaultOptions),
-    /// Backs up a network under load, deletes every disk, recovers it and checks the result.
+    /// Backs up a network under load, deletes every disk, recovers it and checks the result. It also drills upgrades.
     RecoveryDrill(DrillOptions),
     /// Checks the history of an earlier run.
     CheckHistory {

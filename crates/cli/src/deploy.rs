@@ -1,5 +1,6 @@
 //! `deploy`: the operator's commands for a network on several hosts.
 
+mod upgrade;
 mod zone_report;
 
 use std::net::IpAddr;
@@ -17,6 +18,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use self::upgrade::finalize_upgrade;
 use self::zone_report::describe_zone_losses;
 use crate::archive_status::fetch_archive_report;
 use crate::arguments::GlobalOptions;
@@ -64,6 +66,12 @@ enum DeployCommand {
         /// Wait only for this host's nodes
         #[arg(long)]
         host: Option<String>,
+    },
+    /// End a rolling upgrade, after which the previous release no longer starts; safe to repeat
+    FinalizeUpgrade {
+        /// Only print which hosts and members still run the previous release
+        #[arg(long)]
+        dry_run: bool,
     },
     /// Bring the running network to an edited topology file; safe to repeat
     Apply {
@@ -164,6 +172,9 @@ pub async fn run_command(
                 .await
                 .map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "caught up", "node_count": node_count }))
+        }
+        DeployCommand::FinalizeUpgrade { dry_run } => {
+            finalize_upgrade(&open_deployment(root).await?, dry_run, deadline).await
         }
         DeployCommand::Apply { topology_file, dry_run } => {
             apply_topology_file(

@@ -47,6 +47,8 @@ enum MemberCommand {
     },
     /// Initialize the running replicas, and wait for the chain's first certificate; safe to repeat
     Init,
+    /// End the chain's rolling upgrade, once the operator has ended the network's; safe to repeat
+    FinalizeUpgrade,
     /// Change the request so that a replica on a new machine replaces a dead one
     Replace {
         /// The replica's index: 0, 1 or 2
@@ -100,6 +102,12 @@ pub async fn run_command(
                 "network": network.to_string(),
                 "replicas": Vec::from_iter(replicas),
             }))
+        }
+        MemberCommand::FinalizeUpgrade => {
+            let deadline = Instant::now() + options.get_timeout();
+            let finalized = Member::open(root)?.finalize_upgrade(deadline).await;
+            let (chain, version) = finalized.map_err(Failure::from_admin_error)?;
+            Ok(json!({ "chain": chain.0, "format_version": version.0 }))
         }
         MemberCommand::Init => {
             let deadline = Instant::now() + options.get_timeout();

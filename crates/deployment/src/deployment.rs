@@ -21,6 +21,7 @@ use crate::files::{
 use crate::layout::{self, list_names, list_node_directories};
 use crate::loaded_node::read_genesis;
 use crate::membership_files::read_registry;
+use crate::upgrade::read_finalized_version;
 use crate::{DeploymentError, LoadedNode, NodeConfig, read_key_file};
 
 /// Returns the nodes in each bundle. A copy of the deployment may lack the bundles.
@@ -83,6 +84,7 @@ impl Deployment {
     /// Reads only public files.
     pub fn open(root: &Path) -> Result<Self, DeploymentError> {
         let root = std::path::absolute(root).with_path("resolve", root)?;
+        read_finalized_version(&root)?;
         let genesis = read_genesis(&root.join(layout::GENESIS_FILE), None)?;
         let network = genesis.compute_network_id();
         let records = read_records(&root, network)?;

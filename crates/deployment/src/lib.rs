@@ -26,6 +26,7 @@ mod retry;
 mod signing_keys;
 mod spec;
 mod topology;
+mod upgrade;
 
 pub use admin::{Publication, RegistryAdmin};
 pub use buttonwood_archiver::{ArchiveStatus, ArchiverSettings, fetch_archive_status};
@@ -52,3 +53,4 @@ pub use operator::Operator;
 pub use placement::{ControllerOptions, NodeMove, TopologyPlan, apply_topology, run_controller};
 pub use spec::{ChainSpec, NetworkSpec, RoleSettings};
 pub use topology::{HostAddresses, HostRole, HostSpec, Topology, ZoneLoss, ZoneModel};
+pub use upgrade::UpgradeStatus;

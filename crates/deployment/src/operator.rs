@@ -30,7 +30,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A stopped replica accepts a connection and never answers.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the operator's open connections.
-const MAX_CONCURRENT_GROUPS: usize = 128;
+pub(crate) const MAX_CONCURRENT_GROUPS: usize = 128;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_TIMEOUT_PER_CHAIN: Duration = Duration::from_millis(100);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{GroupId, NodeId};
-use buttonwood_runtime::BoxFuture;
+use buttonwood_runtime::{BoxFuture, FormatVersion};
 use buttonwood_storage::ColdStatus;
 use buttonwood_transport::{Endpoint, RpcClient, Service, TransportError, serve_rpc};
 use openraft::async_runtime::WatchReceiver;
@@ -15,12 +15,15 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::context::ReplicaContext;
+use crate::format_version::finalize_version;
 use crate::raft_types::build_membership;
 use crate::startup::probe_peer;
 use crate::types::{HardState, has_data, list_peers};
 use crate::{AdminError, Role, StoragePart};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers the leader's calls to its peers and to the aggregator, and one commit.
+const FINALIZE_TIMEOUT: Duration = Duration::from_secs(8);
 /// `initialize_group` retries for this long while a replica is unreachable or still starting.
 const INITIALIZE_TIMEOUT: Duration = Duration::from_secs(60);
 const INITIALIZE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,6 +49,8 @@ pub struct ReplicaStatus {
     pub repair_counts: BTreeMap<StoragePart, u64>,
     pub scanned_bytes: u64,
     pub cold: Box<ColdStatus>,
+    /// The group's active one, as of the applied entries.
+    pub format_version: FormatVersion,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -99,9 +104,11 @@ pub(crate) enum AdminRequest {
         next_incarnation: u64,
     },
     GetBusyPercent,
+    FinalizeFormatVersion(FormatVersion),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a value lives for one call")]
 pub(crate) enum AdminResponse {
     Initialized,
     HasData { index: u8 },
@@ -110,6 +117,7 @@ pub(crate) enum AdminResponse {
     Status(ReplicaStatus),
     LogSynced(SyncedLog),
     BusyPercent(Option<u8>),
+    Finalized,
 }
 
 /// Returns how much of the host of replica `node` is not spare, or `None` if that host cannot measure it.
@@ -141,7 +149,8 @@ pub async fn initialize_group(
             Ok(
                 AdminResponse::Status(_)
                 | AdminResponse::LogSynced(_)
-                | AdminResponse::BusyPercent(_),
+                | AdminResponse::BusyPercent(_)
+                | AdminResponse::Finalized,
             ) => {
                 return Err(report_unexpected_response(node));
             }
@@ -183,6 +192,22 @@ pub async fn sync_log_behind_fence(
     }
 }
 
+/// Succeeds once replica `node` has applied the entry that makes `version` active. If it leads, it proposes that entry.
+pub async fn finalize_format_version(
+    caller: &Endpoint,
+    node: NodeId,
+    version: FormatVersion,
+) -> Result<(), AdminError> {
+    let request = AdminRequest::FinalizeFormatVersion(version);
+    match call_admin(caller, node, &request, FINALIZE_TIMEOUT).await {
+        Ok(AdminResponse::Finalized) => Ok(()),
+        Ok(AdminResponse::Refused(cause)) => Err(AdminError::Refused { node, cause }),
+        Ok(AdminResponse::NotReady(cause)) => Err(AdminError::NotReady { node, cause }),
+        Ok(_) => Err(report_unexpected_response(node)),
+        Err(cause) => Err(AdminError::Unreachable { node, cause }),
+    }
+}
+
 fn report_unexpected_response(node: NodeId) -> AdminError {
     AdminError::Refused { node, cause: "the response does not match the request".to_owned() }
 }
@@ -210,6 +235,13 @@ pub(crate) async fn serve_admin(
             match request {
                 AdminRequest::Initialize { request_id } => server.initialize(request_id).await,
                 AdminRequest::GetStatus => AdminResponse::Status(get_status(&server.context)),
+                AdminRequest::FinalizeFormatVersion(version) => {
+                    match Box::pin(finalize_version(&server.context, version)).await {
+                        Ok(()) => AdminResponse::Finalized,
+                        Err(AdminError::NotReady { cause, .. }) => AdminResponse::NotReady(cause),
+                        Err(error) => AdminResponse::Refused(error.to_string()),
+                    }
+                }
                 AdminRequest::GetBusyPercent => {
                     let load = server.context.peers.endpoint.get_host().get_load();
                     let percent = || (100.0 * (1.0 - load.spare_cores / load.cores)) as u8;
@@ -316,5 +348,6 @@ pub(crate) fn get_status(context: &ReplicaContext) -> ReplicaStatus {
         repair_counts: context.storage_health.get_repair_counts(),
         scanned_bytes: context.storage_health.get_scanned_bytes(),
         cold: Box::new(context.flushed.borrow().snapshot.get_cold_tier().get_status()),
+        format_version: context.state.get_active_version().get(),
     }
 }

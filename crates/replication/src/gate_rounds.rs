@@ -1,6 +1,7 @@
 //! [`GateRounds`]: probes the peers for the restart gate, and acts on each complete round.
 
 use buttonwood_protocol::REPLICA_COUNT;
+use buttonwood_runtime::FormatVersion;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -25,6 +26,8 @@ pub(crate) struct GateRounds<'a> {
     reports: Mutex<PerReplica<PeerReport>>,
     /// Whether the state has yet to be copied from a peer.
     is_rebuilding: Mutex<bool>,
+    /// The format version of a peer's data, if this executable lacks it.
+    unsupported_version: Mutex<Option<FormatVersion>>,
 }
 
 #[derive(Clone, Default)]
@@ -37,7 +40,12 @@ struct PeerReport {
 impl<'a> GateRounds<'a> {
     pub fn new(context: &'a ReplicaContext) -> Self {
         let is_rebuilding = Mutex::new(*context.role.borrow() == Role::Rebuilding);
-        Self { context, reports: Mutex::default(), is_rebuilding }
+        Self {
+            context,
+            reports: Mutex::default(),
+            is_rebuilding,
+            unsupported_version: Mutex::default(),
+        }
     }
 
     pub fn is_rebuilding(&self) -> bool {
@@ -51,8 +59,11 @@ impl<'a> GateRounds<'a> {
 
     fn publish_waiting_role(&self) {
         let waiting_for = self.context.lock_gate().list_missing_peers();
-        let role =
-            if self.is_rebuilding() { Role::Rebuilding } else { Role::Gated { waiting_for } };
+        let role = match *self.unsupported_version.lock() {
+            _ if self.is_rebuilding() => Role::Rebuilding,
+            Some(format_version) => Role::Outdated { format_version },
+            None => Role::Gated { waiting_for },
+        };
         self.context.set_role(role);
     }
 
@@ -106,6 +117,12 @@ impl<'a> GateRounds<'a> {
             }
             Err(error) => return tracing::debug!(peer = index, %error, "probe failed"),
         };
+        if !self.is_gate_open()
+            && self.context.peers.check_format_version(response.format_version).is_err()
+        {
+            *self.unsupported_version.lock() = Some(response.format_version);
+            return self.publish_waiting_role();
+        }
         let report = Report::new(&response.hard_state, response.last_log_id);
         self.context.lock_gate().record_report(index, response.nonce, report);
         let history = HistoryReport { state: response.history, last_log_id: report.last_log_id };

@@ -16,6 +16,7 @@ mod error;
 mod failover;
 mod failure_detector;
 mod flush_schedule;
+mod format_version;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gate;
@@ -28,6 +29,8 @@ mod log_adapter;
 mod messages;
 mod metrics;
 mod network;
+#[cfg(feature = "next-version")]
+mod next_version;
 mod offload;
 mod payload;
 mod peers;
@@ -51,8 +54,8 @@ mod types;
 mod watermark;
 
 pub use admin::{
-    ReplicaStatus, SyncedLog, fetch_busy_percent, get_replica_status, initialize_group,
-    sync_log_behind_fence,
+    ReplicaStatus, SyncedLog, fetch_busy_percent, finalize_format_version, get_replica_status,
+    initialize_group, sync_log_behind_fence,
 };
 pub use backup::{
     AppliedMark, BackupChunk, BackupEditor, BackupStream, CheckpointMark, ImportedBackup,
@@ -62,6 +65,9 @@ pub use backup::{
 };
 pub use context::LOG_DIRECTORY;
 pub use error::{AdminError, NotLeader, ReplicationError};
+pub use format_version::{
+    FormatVersions, check_aggregator_version, fetch_format_versions, serve_format_versions,
+};
 pub use leadership::{LeaderCheck, LeaderDependency, MAX_LEADER_CHECK_TIME};
 pub use repair::StoragePart;
 pub use replica::Replica;

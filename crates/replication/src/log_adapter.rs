@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
+use crate::format_version::find_required_version;
 use crate::log::Log;
 use crate::messages::MAX_APPEND_BATCH_BYTES;
 use crate::payload::Proposal;
@@ -105,6 +106,11 @@ impl RaftLogStorage<Types> for LogStorage {
     {
         let completion = Completion(Some(callback));
         let entries = Vec::from_iter(entries.into_iter().map(Entry::from));
+        let (version, active) = (find_required_version(&entries), self.1.get_active_version());
+        if version > active.directory.get_format_version() {
+            let (host, active) = (self.0.endpoint.get_host(), active.clone());
+            Box::pin(host.run_blocking(move || active.raise_directory(version))).await;
+        }
         for Entry { id, payload } in &entries {
             if !self.0.history.is_irrevocable()
                 && matches!(payload.to_proposal(), Some(Proposal::Command(command)) if self.1.is_irrevocable(&command))

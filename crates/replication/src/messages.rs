@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{NodeId, PublicKey, SignedNodeRecord};
+use buttonwood_runtime::FormatVersion;
 use buttonwood_storage::MAX_VALUE_BYTES;
 use buttonwood_transport::Service;
 use openraft::raft::{
@@ -276,6 +277,8 @@ pub(crate) struct ProbeResponse {
     pub has_passed_gate: bool,
     pub history: HistoryState,
     pub legacy_log: Option<LegacyLog>,
+    /// That of the responder's data directory.
+    pub format_version: FormatVersion,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

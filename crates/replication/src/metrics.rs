@@ -5,11 +5,12 @@ use buttonwood_metrics::{LabeledCounter, Scrape};
 use crate::{ReplicaStatus, Role, StoragePart};
 
 const MAX_READY_SYNC_AGE_MS: u64 = 2000;
-const ROLE_NAMES: [&str; 8] = [
+const ROLE_NAMES: [&str; 9] = [
     "uninitialized",
     "rebuilding",
     "gated",
     "diverged",
+    "outdated",
     "catching_up",
     "leaderless",
     "follower",
@@ -22,6 +23,7 @@ fn get_role_name(role: &Role) -> &'static str {
         Role::Rebuilding => "rebuilding",
         Role::Gated { .. } => "gated",
         Role::Diverged { .. } => "diverged",
+        Role::Outdated { .. } => "outdated",
         Role::CatchingUp => "catching_up",
         Role::Follower { leader: None } => "leaderless",
         Role::Follower { leader: Some(_) } => "follower",
@@ -40,6 +42,7 @@ impl ReplicaStatus {
         let gauges = [
             ("term", "The Raft term. Each election raises it", Some(self.term)),
             ("incarnation", "The replica's incarnation", Some(self.incarnation)),
+            ("format_version", "The active format version", Some(self.format_version.0.into())),
             ("gate_waiting_peers", "Peers that the restart gate waits for", Some(waiting_count)),
             ("last_log_index", "The last entry in the log", self.last_log_index),
             ("applied_index", "The last applied entry", self.applied_index),

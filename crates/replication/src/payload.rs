@@ -3,13 +3,14 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_runtime::FormatVersion;
 use buttonwood_storage::{ColdSegment, decode_value};
 use bytes::Bytes;
 
 /// Data formats 1 and 2 store a segment as a command with this prefix, which no machine's command has.
 const COMMAND_PREFIX: &[u8] = b"\xff\xff\xff\xffcold-segment";
 
-/// It is stored, so a new kind of entry is a new last variant.
+/// It is stored, so a new kind of entry is a new variant after the released ones.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Payload {
     /// The first entry of a term.
@@ -20,12 +21,17 @@ pub(crate) enum Payload {
     Command(Bytes),
     /// Adds a verified segment to the manifest of the object store.
     ColdSegment(Box<ColdSegment>),
+    /// Raises the group's active version. Later entries may have that version's forms.
+    FormatVersion(FormatVersion),
+    #[cfg(feature = "next-version")]
+    ChecksummedCommand(Box<crate::next_version::ChecksummedCommand>),
 }
 
 /// A payload that a leader proposes and each replica applies. The others are Raft's own.
 pub(crate) enum Proposal {
     Command(Bytes),
     ColdSegment(Box<ColdSegment>),
+    FormatVersion(FormatVersion),
 }
 
 impl Payload {
@@ -38,13 +44,30 @@ impl Payload {
                 None => Proposal::Command(command.clone()),
             }),
             Self::ColdSegment(segment) => Some(Proposal::ColdSegment(segment.clone())),
+            Self::FormatVersion(version) => Some(Proposal::FormatVersion(*version)),
+            #[cfg(feature = "next-version")]
+            Self::ChecksummedCommand(entry) => Some(Proposal::Command(entry.command.clone())),
+        }
+    }
+
+    /// Returns the lowest version that may store this entry.
+    pub fn get_format_version(&self) -> FormatVersion {
+        match self {
+            Self::Blank | Self::Membership | Self::Command(_) | Self::ColdSegment(_) => {
+                FormatVersion::MIN
+            }
+            Self::FormatVersion(version) => *version,
+            #[cfg(feature = "next-version")]
+            Self::ChecksummedCommand(_) => buttonwood_runtime::next_version::NEXT_FORMAT_VERSION,
         }
     }
 
     /// Returns the size of the part that varies.
     pub fn get_size_bytes(&self) -> usize {
         match self {
-            Self::Blank | Self::Membership => 0,
+            Self::Blank | Self::Membership | Self::FormatVersion(_) => 0,
+            #[cfg(feature = "next-version")]
+            Self::ChecksummedCommand(entry) => entry.command.len(),
             Self::Command(command) => command.len(),
             Self::ColdSegment(segment) => {
                 borsh::object_length(segment).expect("a segment has a bounded length")
@@ -58,6 +81,7 @@ impl From<Proposal> for Payload {
         match proposal {
             Proposal::Command(command) => Self::Command(command),
             Proposal::ColdSegment(segment) => Self::ColdSegment(segment),
+            Proposal::FormatVersion(version) => Self::FormatVersion(version),
         }
     }
 }

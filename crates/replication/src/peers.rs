@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId, NodeRecord, PublicKey, SignedNodeRecord};
+use buttonwood_runtime::FormatVersion;
 use buttonwood_storage::StorageError;
 use buttonwood_transport::{Endpoint, RpcClient, TransportError};
 use parking_lot::Mutex;
@@ -210,6 +211,11 @@ impl Peers {
         self.temporary_fence.check_peer(get_peer_index(peer), peer.incarnation)?;
         let fence = self.find_fence(get_peer_index(peer), peer.incarnation, peer.credential);
         fence.map_or(Ok(()), |incarnation| Err(Refusal::Replaced(incarnation)))
+    }
+
+    /// Refuses a peer's entries or state of a `version` that this executable lacks.
+    pub fn check_format_version(&self, version: FormatVersion) -> Result<(), Refusal> {
+        self.endpoint.get_host().check_format_version(version).map_err(Refusal::from_error)
     }
 
     /// Runs `handle` for a request from `peer`, unless `peer` has been replaced.

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::admin::{get_status, serve_admin};
 use crate::context::{ReplicaContext, StoredState};
+use crate::format_version::{ActiveVersion, serve_format_versions};
 use crate::leadership::{hand_over_before_stop, report_redirect};
 use crate::log::inspect_log;
 use crate::payload::Proposal;
@@ -65,15 +66,18 @@ impl<M: StateMachine> Replica<M> {
                 let requires_flush = || Ok(inspect_log(&directory)?.has_detached_entries);
                 Store::open_or_substitute(&directory, requires_flush).map(|(mut store, damaged)| {
                     let stored = StoredState::new(&store, damaged);
-                    (ReplicatedState { machine: load(&mut store), store }, stored)
+                    let active_version = ActiveVersion::load(directory.clone(), &store);
+                    (ReplicatedState { machine: load(&mut store), store }, stored, active_version)
                 })
             }
         };
-        let (state, stored) = endpoint.get_host().run_blocking(open).await?;
+        let (state, stored, active_version) = endpoint.get_host().run_blocking(open).await?;
         let state = Arc::new(Mutex::new(state));
-        let shared = Arc::new(TypedState { state: state.clone(), load });
-        let (context, tasks) =
-            ReplicaContext::start(endpoint, directory, settings, shared, stored).await?;
+        let shared =
+            TypedState { state: state.clone(), load, active_version: active_version.clone() };
+        let (context, mut tasks) =
+            ReplicaContext::start(endpoint, directory, settings, Arc::new(shared), stored).await?;
+        tasks.spawn(serve_format_versions(endpoint, move || Some(active_version.get())));
         let (started_round, confirmed_round) = Default::default();
         let handle = Handle { context, started_round, confirmed_round, _tasks: tasks };
         Ok(Self { state, handle: Arc::new(handle) })
@@ -206,7 +210,13 @@ impl Handle {
         let length = command.len();
         assert!(length <= MAX_COMMAND_BYTES, "command length {length} exceeds {MAX_COMMAND_BYTES}");
         let proposal = self.run_as_leader(|raft| async {
-            raft.client_write(Proposal::Command(command).into()).await.ok()?.data
+            let payload = Proposal::Command(command).into();
+            #[cfg(feature = "next-version")]
+            let payload = crate::next_version::convert_payload(
+                payload,
+                self.context.state.get_active_version().get(),
+            );
+            raft.client_write(payload).await.ok()?.data
         });
         self.context.peers.lazy_follower.watch_proposal(length, proposal).await
     }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_runtime::FormatVersion;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::type_config::TypeConfigExt;
@@ -45,6 +46,10 @@ pub enum Role {
         /// Whether the data is of release 0.2.0 or earlier, and may be the last copy of certified entries.
         may_be_original: bool,
     },
+    /// Behind the gate, because a peer has data of a version that this executable lacks.
+    Outdated {
+        format_version: FormatVersion,
+    },
 }
 
 impl fmt::Display for Role {
@@ -64,6 +69,11 @@ impl fmt::Display for Role {
                     if names.len() == 1 { "that replica" } else { "each" },
                 )
             }
+            Self::Outdated { format_version } => write!(
+                formatter,
+                "outdated: its group has finalized format version {format_version}, which this \
+                 executable lacks; start it with the later release"
+            ),
             Self::CatchingUp => {
                 write!(
                     formatter,

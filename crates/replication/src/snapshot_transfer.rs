@@ -12,6 +12,7 @@ use crate::applier::{
     APPLIED_ID_KEY, FlushedState, SnapshotData, build_snapshot, decode_applied_id,
 };
 use crate::context::ReplicaContext;
+use crate::format_version::read_imported_version;
 use crate::messages::{
     PeerRequest, Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, SnapshotRequest, SnapshotService,
 };
@@ -111,6 +112,7 @@ pub(crate) async fn receive_snapshot(
     };
     check_vote(vote, get_peer_index(peer), true)?;
     let imported = host.run_blocking(|| importer.finish()).await.map_err(discard_partial_import)?;
+    context.peers.check_format_version(read_imported_version(&imported))?;
     let id = decode_applied_id(imported.get(APPLIED_ID_KEY));
     // A deposed leader may have flushed its successor's entries before it started to send.
     if id.is_some_and(|id| id.term > vote.term) {

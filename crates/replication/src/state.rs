@@ -8,6 +8,7 @@ use parking_lot::Mutex as BlockingMutex;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::backup::AppliedMark;
+use crate::format_version::{ActiveVersion, apply_format_version};
 use crate::offload::apply_segment;
 use crate::payload::Proposal;
 use crate::raft_types::Output;
@@ -61,6 +62,7 @@ impl<M: StateMachine> ReplicatedState<M> {
         match proposal {
             Proposal::Command(command) => return Some(machine.apply(store, command)),
             Proposal::ColdSegment(segment) => apply_segment(machine, store, segment),
+            Proposal::FormatVersion(version) => apply_format_version(store, *version),
         }
         None
     }
@@ -73,6 +75,7 @@ pub(crate) trait SharedState: Send + Sync {
     /// Returns a separate state of the same type, loaded from `store`. Blocks.
     fn load_separate_state(&self, store: Store) -> Arc<dyn SharedState>;
     fn is_irrevocable(&self, command: &[u8]) -> bool;
+    fn get_active_version(&self) -> &Arc<ActiveVersion>;
 }
 
 pub(crate) trait LockedState: Send {
@@ -89,24 +92,36 @@ pub(crate) trait LockedState: Send {
 pub(crate) struct TypedState<M> {
     pub state: Arc<Mutex<ReplicatedState<M>>>,
     pub load: Loader<M>,
+    pub active_version: Arc<ActiveVersion>,
 }
 
 struct TypedGuard<M> {
     state: OwnedMutexGuard<ReplicatedState<M>>,
     load: Loader<M>,
+    active_version: Arc<ActiveVersion>,
 }
 
 impl<M: StateMachine> SharedState for TypedState<M> {
     fn lock_state(&self) -> BoxFuture<'_, Box<dyn LockedState>> {
         Box::pin(async {
             let state = self.state.clone().lock_owned().await;
-            Box::new(TypedGuard { state, load: self.load.clone() }) as Box<dyn LockedState>
+            let (load, active_version) = (self.load.clone(), self.active_version.clone());
+            Box::new(TypedGuard { state, load, active_version }) as Box<dyn LockedState>
         })
     }
 
     fn load_separate_state(&self, mut store: Store) -> Arc<dyn SharedState> {
+        let active_version = ActiveVersion::load(self.active_version.directory.clone(), &store);
         let state = ReplicatedState { machine: (self.load)(&mut store), store };
-        Arc::new(Self { state: Arc::new(Mutex::new(state)), load: self.load.clone() })
+        Arc::new(Self {
+            state: Arc::new(Mutex::new(state)),
+            load: self.load.clone(),
+            active_version,
+        })
+    }
+
+    fn get_active_version(&self) -> &Arc<ActiveVersion> {
+        &self.active_version
     }
 
     fn is_irrevocable(&self, command: &[u8]) -> bool {
@@ -120,7 +135,11 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
     }
 
     fn apply_proposal(&mut self, proposal: &Proposal) -> Output {
-        BlockingMutex::new(match self.state.apply_proposal(proposal) {
+        let output = self.state.apply_proposal(proposal);
+        if let Proposal::FormatVersion(_) = proposal {
+            self.active_version.reload(&self.state.store);
+        }
+        BlockingMutex::new(match output {
             Some(output) => Box::new(output),
             None => Box::new(()),
         })
@@ -144,6 +163,7 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
     }
 
     fn replace_store(&mut self, mut store: Store) {
+        self.active_version.reload(&store);
         *self.state = ReplicatedState { machine: (self.load)(&mut store), store };
     }
 }

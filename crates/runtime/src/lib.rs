@@ -13,6 +13,7 @@ mod distance;
 mod fair_queue;
 mod fair_semaphore;
 mod file_system;
+mod format_version;
 mod heavy_load;
 mod host;
 mod host_load;
@@ -21,6 +22,8 @@ mod local_time;
 mod locked_file;
 mod native_file_system;
 mod native_platform;
+#[cfg(feature = "next-version")]
+pub mod next_version;
 mod object_store;
 mod parallel;
 mod rate_limiter;
@@ -46,6 +49,7 @@ pub use fair_semaphore::{FairLockGuard, FairSemaphore, FairSemaphoreLimits};
 pub use file_system::{
     DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem,
 };
+pub use format_version::{FormatVersion, UnsupportedFormat};
 pub use heavy_load::{report_epoch_size, set_epoch_size_handler};
 pub use host::{Acceptor, BoxFuture, ByteStream, Host, Listener, Platform, Socket};
 pub use host_load::{HostLoad, HostMeter, HostPage, HostTurn};

@@ -30,6 +30,8 @@ pub const TOKEN_AUTHORITY_KEY_FILE: &str = "operator/token-authority.key";
 pub const LOCK_FILE: &str = "operator/operator.lock";
 /// Exists until every Raft group has been initialized.
 pub const UNINITIALIZED_MARKER: &str = "operator/uninitialized";
+/// Holds the format version whose finalization has begun. Only the operator's and a member's directory have it.
+pub const FORMAT_VERSION_FILE: &str = "format-version";
 /// Exists in a member's directory once `member init` has initialized its chain.
 pub const INITIALIZED_CHAIN_MARKER: &str = "initialized";
 /// In a bundle: the configuration of its last removed checker, which keeps the host's addresses known

@@ -20,7 +20,7 @@ use crate::client::create_operator_endpoint;
 use crate::history::History;
 use crate::hosts::Hosts;
 use crate::network::Network;
-use crate::node::NodeProgram;
+use crate::node::{NodeProgram, Rollout};
 use crate::observer::{Observations, ObservedRole, Observer};
 use crate::{Client, Configuration, Counters};
 
@@ -76,6 +76,7 @@ pub struct Cluster {
     pub(crate) hosts: Hosts,
     /// The operator's commands that may still add a node.
     pub(crate) commands: Vec<Task<()>>,
+    pub(crate) rollout: Arc<Mutex<Rollout>>,
     clients: BTreeMap<NodeId, mpsc::UnboundedSender<Job>>,
     _observer: DefaultGuard,
 }
@@ -98,6 +99,7 @@ impl Cluster {
             machines: BTreeMap::new(),
             hosts: Hosts::default(),
             commands: Vec::new(),
+            rollout: Arc::default(),
             clients: BTreeMap::new(),
             _observer: tracing::subscriber::set_default(observer),
         };
@@ -152,6 +154,7 @@ impl Cluster {
                 object_store,
                 stop: Arc::new(Notify::new()),
                 reload: None,
+                rollout: self.rollout.clone(),
             };
             let mock = self
                 .network

@@ -37,6 +37,8 @@ pub struct Configuration {
     pub has_object_store: bool,
     /// Whether an archiver runs, and a disaster follows the other faults. Not with `has_recovery` or `has_controller`.
     pub has_archiver: bool,
+    /// Whether a rolling upgrade, with rollbacks, overlaps the other faults. Not with `has_controller`.
+    pub has_upgrade: bool,
     /// How long the workload runs before the first fault, so that the chains have old history.
     pub warm_up_duration: Duration,
     /// Prints faults and the nodes' log events up to this level.
@@ -71,6 +73,7 @@ impl Configuration {
             has_recovery: false,
             has_object_store: false,
             has_archiver: false,
+            has_upgrade: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,
         }
@@ -146,6 +149,7 @@ impl Configuration {
             has_recovery: false,
             has_object_store: false,
             has_archiver: false,
+            has_upgrade: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,
         }

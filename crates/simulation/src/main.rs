@@ -39,6 +39,9 @@ struct Arguments {
     /// Runs an archiver, and after the other faults destroys disks and recovers from what is left.
     #[arg(long, conflicts_with_all = ["placement", "recovery"])]
     archive: bool,
+    /// Upgrades, rolls back and finalizes during the faults. The last chain stays behind.
+    #[arg(long, conflicts_with_all = ["placement", "archive"])]
+    upgrade: bool,
 }
 
 fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
@@ -46,6 +49,7 @@ fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
         log_level: arguments.log_level,
         has_controller: arguments.placement,
         has_recovery: arguments.recovery,
+        has_upgrade: arguments.upgrade,
         ..Configuration::draw(seed)
     };
     let configuration =
@@ -107,7 +111,8 @@ fn main() -> ExitCode {
                         (_, true) => " --recovery",
                         _ => "",
                     };
-                    println!("  replay: {COMMAND} --seed {seed}{mode} --log-level info");
+                    let upgrade = if arguments.upgrade { " --upgrade" } else { "" };
+                    println!("  replay: {COMMAND} --seed {seed}{mode}{upgrade} --log-level info");
                 }
             }
         }

@@ -59,6 +59,7 @@ impl Observations {
         let role = match text.strip_prefix("leader in term ").and_then(|term| term.parse().ok()) {
             Some(term) => ObservedRole::Leader { term },
             None if text.starts_with("behind the restart gate") => ObservedRole::Gated,
+            None if text.starts_with("outdated") => ObservedRole::Gated,
             None => ObservedRole::Follower,
         };
         if text.starts_with("leader in term ") || text.starts_with("follower of replica ") {

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_deployment::{DeploymentError, HostAddresses, RegistryAdmin};
+use buttonwood_deployment::{DeploymentError, HostAddresses, Operator, RegistryAdmin};
 use buttonwood_protocol::{
-    ChainId, CheckerId, KeyHolder, NodeId, PublicKey, Quota, SecretKey, TokenId, TokenListing,
+    ChainId, CheckerId, GroupId, KeyHolder, NodeId, PublicKey, Quota, SecretKey, TokenId,
+    TokenListing,
 };
+use buttonwood_runtime::next_version::NEXT_FORMAT_VERSION;
 use buttonwood_runtime::simulation::MachineId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::deployment_files::DeploymentFiles;
 use crate::network::Network;
@@ -43,6 +45,8 @@ pub enum OperatorCommand {
         key: PublicKey,
     },
     RotateOperatorKey,
+    /// Without the command's own check of every node, so that only the leaders' checks protect a group.
+    FinalizeUpgrade(Vec<GroupId>),
     /// Replaces the host of `node` by a machine with an empty disk. The old one keeps running.
     ReplaceHost {
         node: NodeId,
@@ -63,6 +67,11 @@ impl OperatorCommand {
                 RegistryAdmin::publish_records(&deployment, &[node]).await?;
             }
             return Ok(());
+        }
+        if let Self::FinalizeUpgrade(groups) = self {
+            let (operator, deadline) =
+                (Operator::new(deployment)?, Instant::now() + COMMAND_TIMEOUT);
+            return operator.finalize_groups(&groups, NEXT_FORMAT_VERSION, deadline).await;
         }
         let mut admin = RegistryAdmin::open(deployment, COMMAND_TIMEOUT).await?;
         match self {
@@ -88,7 +97,9 @@ impl OperatorCommand {
             }
             Self::RotateKey { holder, key } => admin.rotate_key(holder, key, false).await,
             Self::RotateOperatorKey => admin.rotate_operator_key().await,
-            Self::ReplaceHost { .. } => unreachable!("it has returned above"),
+            Self::ReplaceHost { .. } | Self::FinalizeUpgrade(_) => {
+                unreachable!("it has returned above")
+            }
         }?;
         admin.publish().await;
         Ok(())

@@ -1,20 +1,16 @@
 //! A node's data directory: locked, and bound to one format version, network and node.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use buttonwood_protocol::{NetworkId, NodeId};
-use buttonwood_runtime::{FileLock, FileSystem, Host};
+use buttonwood_runtime::{FileLock, FileSystem, FormatVersion, Host};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{IoContext, Result, StorageError, indicates_damage};
-
-/// The version of every on-disk format under a data directory.
-pub const FORMAT_VERSION: u32 = 3;
-/// Each version only adds to the previous one, so an upgrade rewrites nothing but the identity.
-pub const READABLE_FORMAT_VERSIONS: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 
 const IDENTITY_FILE: &str = "identity";
 /// The checksum makes the identity files of two nodes differ in many more bytes.
@@ -30,7 +26,7 @@ pub struct DirectoryIdentity {
 type Fields = [(&'static str, String); 3];
 
 impl DirectoryIdentity {
-    fn list_fields(self, version: u32) -> Fields {
+    fn list_fields(self, version: u16) -> Fields {
         [
             (VERSION_FIELD, version.to_string()),
             ("network", hex::encode(self.network.0)),
@@ -45,13 +41,22 @@ pub struct DataDirectory {
     host: Host,
     path: PathBuf,
     identity: DirectoryIdentity,
-    _lock: Arc<FileLock>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    /// That of the identity file.
+    format_version: AtomicU16,
+    /// Held while that file is written.
+    identity_lock: Mutex<()>,
+    _lock: FileLock,
 }
 
 impl DataDirectory {
     /// Locks the directory at `path`, creating it if necessary. Records `identity` on first use,
-    /// and refuses a directory that has recorded another one. An earlier format version is raised, because
-    /// its release would take newer log records for damage.
+    /// and refuses a directory that has recorded another one. A format version below [`FormatVersion::MIN`]
+    /// is raised, because its release would take newer log records for damage. Each version only adds to the
+    /// previous one, so that rewrites nothing but the identity.
     pub fn open(host: &Host, path: impl AsRef<Path>, identity: DirectoryIdentity) -> Result<Self> {
         let (file_system, path) = (host.get_file_system(), path.as_ref());
         create_directory_durably(&**file_system, path).with_path("create", path)?;
@@ -63,10 +68,13 @@ impl DataDirectory {
         };
         let identity_path = path.join(IDENTITY_FILE);
         let contents = read_damaged_file(&**file_system, &identity_path)?;
-        check_identity(path, &contents, identity)?;
-        let expected = format_fields(&identity.list_fields(FORMAT_VERSION));
+        let version = check_identity(path, &contents, identity, host.get_max_format_version())?;
+        let version = version.max(FormatVersion::MIN.0);
+        let expected = format_fields(&identity.list_fields(version));
         restore_file(&**file_system, &identity_path, expected.as_bytes())?;
-        Ok(Self { host: host.clone(), path: path.to_owned(), identity, _lock: Arc::new(lock) })
+        let shared =
+            Shared { format_version: version.into(), identity_lock: Mutex::new(()), _lock: lock };
+        Ok(Self { host: host.clone(), path: path.to_owned(), identity, shared: Arc::new(shared) })
     }
 
     pub fn get_host(&self) -> &Host {
@@ -81,11 +89,33 @@ impl DataDirectory {
         self.identity
     }
 
+    /// Returns the highest format version that any file in the directory may have.
+    pub fn get_format_version(&self) -> FormatVersion {
+        FormatVersion(self.shared.format_version.load(Ordering::SeqCst))
+    }
+
+    /// Durably makes executables without `version` refuse the directory. It precedes the first write in that
+    /// version, and never lowers it. Blocks.
+    pub fn raise_format_version(&self, version: FormatVersion) -> Result<()> {
+        match version > self.get_format_version() {
+            true => self.write_identity(version).map(drop),
+            false => Ok(()),
+        }
+    }
+
     /// Rewrites the identity file if it differs, and returns whether it did.
     pub(crate) fn restore_identity(&self) -> Result<bool> {
-        let expected = format_fields(&self.identity.list_fields(FORMAT_VERSION)).into_bytes();
+        self.write_identity(FormatVersion::MIN)
+    }
+
+    fn write_identity(&self, min_version: FormatVersion) -> Result<bool> {
+        let _guard = self.shared.identity_lock.lock();
+        let FormatVersion(version) = self.get_format_version().max(min_version);
+        let expected = format_fields(&self.identity.list_fields(version)).into_bytes();
         let path = self.path.join(IDENTITY_FILE);
-        Ok(restore_file(&**self.host.get_file_system(), &path, &expected)? != expected)
+        let previous = restore_file(&**self.host.get_file_system(), &path, &expected)?;
+        self.shared.format_version.store(version, Ordering::SeqCst);
+        Ok(previous != expected)
     }
 
     /// Durably creates the subdirectory `name` if it is missing, and returns its path.
@@ -140,23 +170,30 @@ fn format_fields(fields: &Fields) -> String {
     format!("{text}checksum={:016x}\n", xxh3_64(text.as_bytes()))
 }
 
-/// Succeeds if `contents` are those of `identity` in a readable format version, intact or damaged.
-fn check_identity(path: &Path, bytes: &[u8], identity: DirectoryIdentity) -> Result<()> {
+/// Succeeds if `bytes` are those of `identity` in a format version up to `max_version`, intact or damaged.
+/// Returns that version, or the lowest that the damage leaves possible.
+fn check_identity(
+    path: &Path,
+    bytes: &[u8],
+    identity: DirectoryIdentity,
+    FormatVersion(max_version): FormatVersion,
+) -> Result<u16> {
     // One character for each byte, so that damage changes no length or offset.
     let contents = &String::from_iter(bytes.iter().copied().map(char::from));
     let named_version = find_field(contents, VERSION_FIELD).and_then(|text| text.parse().ok());
-    let version = named_version.filter(|version| READABLE_FORMAT_VERSIONS.contains(version));
-    let is_damaged = |version| {
+    let version = named_version.filter(|version| (1..=max_version).contains(version));
+    let is_copy = |version: &u16| {
         is_damaged_copy(
             contents,
-            &format_fields(&identity.list_fields(version)),
-            named_version.is_some_and(|named| named != version),
+            &format_fields(&identity.list_fields(*version)),
+            named_version.is_some_and(|named| named != *version),
         )
     };
-    match check_fields(path, contents, identity.list_fields(version.unwrap_or(FORMAT_VERSION))) {
-        Err(_) if READABLE_FORMAT_VERSIONS.into_iter().any(is_damaged) => Ok(()),
-        result => result,
+    if let Some(version) = (1..=max_version).find(is_copy) {
+        return Ok(version);
     }
+    let version = version.unwrap_or(max_version);
+    check_fields(path, contents, identity.list_fields(version)).map(|()| version)
 }
 
 /// Returns whether `contents` are the `expected` ones truncated, corrupted or overwritten.

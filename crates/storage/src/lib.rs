@@ -43,9 +43,7 @@ pub use archive_prefix::{ArchivePrefix, PrefixSummary};
 pub use archive_reader::ArchiveReader;
 pub use cold::{ColdError, ColdSegment, ColdStatus, ColdTier, ColdTotals, MAX_SEGMENT_BYTES};
 pub use damage::Damage;
-pub use data_directory::{
-    DataDirectory, DirectoryIdentity, FORMAT_VERSION, READABLE_FORMAT_VERSIONS,
-};
+pub use data_directory::{DataDirectory, DirectoryIdentity};
 pub use direction::Direction;
 pub use error::{StorageError, indicates_damage};
 pub use id_index::{IdMatch, IdRuns, LOCATION_INDEX_BITS, SenderQuery, UnflushedId};

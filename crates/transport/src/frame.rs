@@ -82,12 +82,25 @@ pub(crate) struct FrameBuffer {
     max_payload_bytes: usize,
     /// The rest of a discarded frame, which has yet to arrive.
     discarded_bytes: usize,
+    /// What follows each payload. Only the test-only next format version has any.
+    trailer_bytes: usize,
 }
 
 impl FrameBuffer {
     pub fn new(max_message_bytes: usize) -> Self {
         let max_payload_bytes = max_message_bytes.max(MAX_CONTROL_PAYLOAD_BYTES);
-        Self { bytes: Vec::new(), consumed_bytes: 0, max_payload_bytes, discarded_bytes: 0 }
+        Self {
+            bytes: Vec::new(),
+            consumed_bytes: 0,
+            max_payload_bytes,
+            discarded_bytes: 0,
+            trailer_bytes: 0,
+        }
+    }
+
+    #[cfg(feature = "next-version")]
+    pub fn with_trailer(self, trailer_bytes: usize) -> Self {
+        Self { trailer_bytes, ..self }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -109,7 +122,7 @@ impl FrameBuffer {
             && payload_bytes as usize > rest.len()
             && !is_admitted(call_id, payload_bytes as usize)
         {
-            self.discarded_bytes = payload_bytes as usize - rest.len();
+            self.discarded_bytes = payload_bytes as usize + self.trailer_bytes - rest.len();
             self.consumed_bytes = self.bytes.len();
         }
     }
@@ -126,11 +139,20 @@ impl FrameBuffer {
             let limit = self.max_payload_bytes;
             return Err(format!("its {payload_bytes} bytes exceed the limit of {limit} bytes"));
         }
-        Ok(rest.get(..payload_bytes as usize).map(|payload| Frame { kind, call_id, payload }))
+        let Some(body) = rest.get(..payload_bytes as usize + self.trailer_bytes) else {
+            return Ok(None);
+        };
+        let payload = &body[..payload_bytes as usize];
+        #[cfg(feature = "next-version")]
+        crate::next_version::check_trailer(
+            &self.bytes[self.consumed_bytes..][..HEADER_BYTES + payload.len()],
+            &body[payload.len()..],
+        )?;
+        Ok(Some(Frame { kind, call_id, payload }))
     }
 
     pub fn consume_frame(&mut self, payload_bytes: usize) {
-        self.consumed_bytes += HEADER_BYTES + payload_bytes;
+        self.consumed_bytes += HEADER_BYTES + payload_bytes + self.trailer_bytes;
     }
 
     pub fn release_memory(&mut self) {

@@ -2,12 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::encode;
+use buttonwood_runtime::FormatVersion;
 
 use crate::frame::{FrameBuffer, FrameKind, encode_control_frame};
-use crate::handshake::{ClientHello, FORMAT_VERSION, Identity, ServerHello, decode_hello};
+use crate::handshake::{ClientHello, Identity, ServerHello, decode_hello};
 
-/// The bytes between the length and the body of a handshake frame.
-pub const HELLO_VERSION: [u8; 2] = FORMAT_VERSION.to_le_bytes();
+/// Returns the bytes between the length and the body of a handshake frame.
+pub fn encode_hello_versions() -> Vec<u8> {
+    encode(&(FormatVersion::MAX, FormatVersion::MIN))
+}
 
 /// The body of a client's handshake frame.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -17,11 +20,13 @@ pub struct ClientHelloBody(ClientHello);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ServerHelloBody(ServerHello);
 
-/// Decodes a format version and a body in both directions, and verifies the identity in it. Returns
+/// Decodes the format versions and a body in both directions, and verifies the identity in it. Returns
 /// whether there was an identity.
 pub fn check_hello(bytes: &[u8]) -> bool {
-    let client = decode_hello::<ClientHello>(bytes).map(|hello| hello.identity);
-    let server = decode_hello::<ServerHello>(bytes).and_then(|hello| hello);
+    let client =
+        decode_hello::<ClientHello>(bytes, FormatVersion::MAX).map(|(hello, _)| hello.identity);
+    let server =
+        decode_hello::<ServerHello>(bytes, FormatVersion::MAX).and_then(|(hello, _)| hello);
     // With the identity's own network and key, the check reaches the signature.
     let verify_identity = |identity: Identity| {
         let key = identity.record.record.credential;

@@ -18,6 +18,8 @@ mod handshake;
 mod inline_channel;
 mod leader_search;
 mod liveness;
+#[cfg(feature = "next-version")]
+mod next_version;
 mod progress;
 mod read_ahead;
 mod rpc_client;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use buttonwood_protocol::NodeId;
+use buttonwood_runtime::FormatVersion;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -28,6 +29,8 @@ struct State {
     unsent_bytes: usize,
     task: Option<Waker>,
     is_finished: bool,
+    /// What the handshake has negotiated. It decides the form of each message in both directions.
+    format_version: FormatVersion,
     error: Option<TransportError>,
     /// Of an established connection that this node has dialed, until it closes.
     health: Option<Arc<PeerHealth>>,
@@ -35,6 +38,8 @@ struct State {
 
 impl State {
     fn append_frame(&mut self, frame: Vec<u8>) {
+        #[cfg(feature = "next-version")]
+        let frame = crate::next_version::append_trailer(frame, self.format_version);
         self.unsent_bytes += frame.len();
         if self.frames.is_empty() {
             self.frames = frame;
@@ -167,6 +172,15 @@ impl SendQueue {
         state.wake_task();
         drop(state);
         self.changed.notify_waiters();
+    }
+
+    /// It precedes the first frame.
+    pub fn set_format_version(&self, format_version: FormatVersion) {
+        self.state.lock().format_version = format_version;
+    }
+
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.state.lock().format_version
     }
 
     pub fn report_stalls_to(&self, health: Arc<PeerHealth>) {

@@ -9,7 +9,8 @@ use buttonwood_messages::checker::CheckerService;
 use buttonwood_protocol::{ChainId, LedgerBatch, decode, encode};
 use buttonwood_replication::fuzzing::ReplicaMessage;
 use buttonwood_transport::fuzzing::{
-    ClientHelloBody, HELLO_VERSION, ServerHelloBody, check_hello, encode_frames, reassemble_frames,
+    ClientHelloBody, ServerHelloBody, check_hello, encode_frames, encode_hello_versions,
+    reassemble_frames,
 };
 use buttonwood_transport::{Message, Service};
 
@@ -84,7 +85,7 @@ pub fn run_message(input: &[u8]) -> bool {
 
 pub fn list_hellos() -> Vec<Vec<u8>> {
     let bodies = [generate_encodings::<ClientHelloBody>(), generate_encodings::<ServerHelloBody>()];
-    bodies.iter().flatten().map(|body| [&HELLO_VERSION, &body[..]].concat()).collect()
+    bodies.iter().flatten().map(|body| [&encode_hello_versions(), &body[..]].concat()).collect()
 }
 
 pub fn run_hello(input: &[u8]) -> bool {

@@ -6,6 +6,7 @@ mod disaster;
 mod probe;
 mod replayed_exits;
 mod site;
+mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -61,6 +62,9 @@ pub struct DrillOptions {
         required_if_eq("disaster", "every-disk")
     )]
     object_store: Option<PathBuf>,
+    /// Lose nothing, but upgrade every host to this executable under load, roll back, upgrade again and finalize
+    #[arg(long, value_name = "EXECUTABLE", conflicts_with = "disaster")]
+    upgrade_to: Option<PathBuf>,
     /// The `buttonwood` executable [default: the one beside this program]
     #[arg(long)]
     node_binary: Option<PathBuf>,
@@ -97,9 +101,12 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let steps = async {
-        match options.disaster {
-            Some(disaster) => drill.run_disaster(disaster).await,
-            None => drill.run_steps().await,
+        match (options.disaster, &options.upgrade_to) {
+            (Some(disaster), _) => drill.run_disaster(disaster).await,
+            (None, Some(next_binary)) => {
+                drill.run_upgrade(&std::path::absolute(next_binary)?).await
+            }
+            (None, None) => drill.run_steps().await,
         }
     };
     let report = runtime.block_on(async {
@@ -110,11 +117,8 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
     })?;
     fs::write(output_directory.join("drill.json"), format!("{report:#}\n"))?;
     // Checked last, so that a deadline missed on a busy machine does not hide the other steps' results.
-    ensure!(
-        report["load_passed"] != false,
-        "the network recovered, but the load failed its checks"
-    );
-    ensure!(report["failure"].is_null(), "the network recovered, but {}", report["failure"]);
+    ensure!(report["load_passed"] != false, "every step succeeded, but the load failed its checks");
+    ensure!(report["failure"].is_null(), "every step succeeded, but {}", report["failure"]);
     Ok(report)
 }
 
@@ -213,10 +217,15 @@ impl Drill<'_> {
         }))
     }
 
-    async fn start_network(&mut self) -> anyhow::Result<()> {
+    async fn prepare_deployment(&self) -> anyhow::Result<()> {
         let arguments = "prepare --trace trace --topology topology.toml --deployment deployment";
         let mut command = self.site.build_command(&std::env::current_exe()?, arguments);
         ensure!(command.stdout(std::io::stderr()).status().await?.success(), "`prepare` failed");
+        Ok(())
+    }
+
+    async fn start_network(&mut self) -> anyhow::Result<()> {
+        self.prepare_deployment().await?;
         self.site.start_hosts(&self.output_directory.join("logs-before"))?;
         self.site.run_command("deploy init").await.map(drop)
     }

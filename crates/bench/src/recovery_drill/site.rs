@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, ensure};
+use buttonwood_deployment::Deployment;
+use buttonwood_protocol::{ChainId, GroupId, list_replicas};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
@@ -16,6 +19,7 @@ const TIMEOUT_SECONDS: u32 = 180;
 /// Killed nodes have exited after this, and the load has received their last answers.
 const EXIT_DELAY: std::time::Duration = std::time::Duration::from_secs(2);
 const ARCHIVER_HOST: &str = "archive";
+const MEMBER_HOST: &str = "member";
 const MAX_HUB_NODES_PER_HOST: u32 = 32;
 const LOWEST_PORT: u16 = 7_000;
 
@@ -33,8 +37,9 @@ fn find_free_ranges(address: &str, port_count: u16) -> anyhow::Result<[u16; 3]> 
 /// Dropping it kills every node.
 pub struct Site {
     directory: PathBuf,
-    node_binary: PathBuf,
-    hosts: Vec<String>,
+    /// Runs the commands, and the hosts that start from now on.
+    pub node_binary: PathBuf,
+    pub hosts: Vec<String>,
     /// By host, those that run.
     supervisors: BTreeMap<String, Child>,
 }
@@ -123,22 +128,53 @@ impl Site {
     pub fn start_hosts(&mut self, log_directory: &Path) -> anyhow::Result<()> {
         fs::create_dir_all(log_directory)?;
         let supervisors = self.list_stopped_hosts().map(|(host, options)| {
-            let log = File::create(log_directory.join(format!("{host}.log")))?;
-            let mut command = self.build_command(&self.node_binary, &format!("host run {options}"));
-            command
-                .arg("--log-directory")
-                .arg(log_directory)
-                .stderr(log)
-                .spawn()
-                .map(|it| (host.to_owned(), it))
+            self.spawn_supervisor(host, &options, log_directory).map(|it| (host.to_owned(), it))
         });
         let supervisors = supervisors.collect::<Result<Vec<_>, _>>()?;
         self.supervisors.extend(supervisors);
         Ok(())
     }
 
+    fn spawn_supervisor(
+        &self,
+        name: &str,
+        options: &str,
+        log_directory: &Path,
+    ) -> io::Result<Child> {
+        let log = File::create(log_directory.join(format!("{name}.log")))?;
+        let mut command = self.build_command(&self.node_binary, &format!("host run {options}"));
+        command.arg("--log-directory").arg(log_directory).stderr(log).spawn()
+    }
+
+    /// Moves the replicas of `chain` out of the operator's bundles, and starts them under a member's supervisor.
+    pub fn start_member(&mut self, chain: ChainId, log_directory: &Path) -> anyhow::Result<()> {
+        let deployment = Deployment::open(&self.directory.join("deployment"))?;
+        let bundle = self.directory.join(MEMBER_HOST);
+        for directory in [&bundle.join("nodes"), &bundle.join("network"), log_directory] {
+            fs::create_dir_all(directory)?;
+        }
+        for node in list_replicas(GroupId::Chain(chain)) {
+            let directory = deployment.get_node_directory(node);
+            for entry in fs::read_dir(directory.join("../../network"))? {
+                let entry = entry?;
+                fs::copy(entry.path(), bundle.join("network").join(entry.file_name()))?;
+            }
+            fs::rename(directory, bundle.join("nodes").join(node.to_string()))?;
+        }
+        let options = format!("--bundle {MEMBER_HOST} --data-directory disks/{MEMBER_HOST}");
+        let supervisor = self.spawn_supervisor(MEMBER_HOST, &options, log_directory)?;
+        self.supervisors.insert(MEMBER_HOST.to_owned(), supervisor);
+        Ok(())
+    }
+
+    pub async fn stop_host(&mut self, host: &str) -> anyhow::Result<()> {
+        self.run_command(&format!("host stop --data-directory disks/{host}")).await?;
+        self.supervisors.remove(host);
+        Ok(())
+    }
+
     pub async fn stop_hosts(&mut self) -> anyhow::Result<()> {
-        let stops = self.hosts.iter().map(async |host| {
+        let stops = self.supervisors.keys().map(async |host| {
             self.run_command(&format!("host stop --data-directory disks/{host}")).await
         });
         futures::future::try_join_all(stops).await?;

@@ -16,6 +16,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_buttonwood");
+/// Has a further format version, as the next release will.
+pub const NEXT_EXECUTABLE: &str = env!("CARGO_BIN_EXE_buttonwood-next");
 pub const TOKEN: TokenId = TokenId { issuer: ChainId(0), index: 0 };
 /// Past 2^64.
 pub const SUPPLY: u128 = 100_000_000_000_000_000_000;
@@ -26,7 +28,11 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns `buttonwood` with the space-separated `arguments`, to run in `directory`.
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(EXECUTABLE);
+    build_command_of(EXECUTABLE, directory, arguments)
+}
+
+pub fn build_command_of(executable: &str, directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(executable);
     command.env_clear().env("TMPDIR", directory).current_dir(directory).args(arguments.split(' '));
     command
 }
@@ -39,7 +45,11 @@ pub struct Outcome {
 }
 
 pub fn run(directory: &Path, arguments: &str) -> Outcome {
-    let output = build_command(directory, arguments).output().unwrap();
+    run_executable(EXECUTABLE, directory, arguments)
+}
+
+pub fn run_executable(executable: &str, directory: &Path, arguments: &str) -> Outcome {
+    let output = build_command_of(executable, directory, arguments).output().unwrap();
     let [stdout, stderr] =
         [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     Outcome { exit_code: output.status.code(), stdout, stderr }

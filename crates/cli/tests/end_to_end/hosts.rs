@@ -14,7 +14,9 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
-use crate::harness::{Outcome, TIMEOUT, TOKEN, build_command, run, wait_until};
+use crate::harness::{
+    EXECUTABLE, Outcome, TIMEOUT, TOKEN, build_command_of, run, run_executable, wait_until,
+};
 
 pub const HOSTS: [&str; 4] = ["a1", "b1", "c1", "a2"];
 /// One sequencer for each host.
@@ -42,6 +44,8 @@ pub struct Hosts {
     supervisors: BTreeMap<&'static str, Child>,
     pub directory: TempDir,
     pub first_port: u16,
+    /// Runs the commands, and the hosts that start from now on.
+    pub executable: &'static str,
     _ports: LoopbackPorts,
 }
 
@@ -71,8 +75,13 @@ impl Hosts {
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("topology.toml"), topology).unwrap();
         fs::write(directory.path().join("allocations.csv"), allocations).unwrap();
-        let hosts =
-            Self { supervisors: BTreeMap::new(), directory, first_port: port, _ports: ports };
+        let hosts = Self {
+            supervisors: BTreeMap::new(),
+            directory,
+            first_port: port,
+            executable: EXECUTABLE,
+            _ports: ports,
+        };
         edit_topology(&hosts);
         hosts.run("deploy generate topology.toml").expect_json();
         HOSTS.into_iter().for_each(|host| hosts.copy_bundle(host));
@@ -96,7 +105,11 @@ impl Hosts {
 
     pub fn run(&self, arguments: &str) -> Outcome {
         let timeout = TIMEOUT.as_secs();
-        run(self.directory.path(), &format!("--json --timeout-seconds {timeout} {arguments}"))
+        run_executable(
+            self.executable,
+            self.directory.path(),
+            &format!("--json --timeout-seconds {timeout} {arguments}"),
+        )
     }
 
     pub fn copy_bundle(&self, host: &str) {
@@ -110,7 +123,10 @@ impl Hosts {
     pub fn start_host(&mut self, host: &'static str) {
         let arguments = format!("host run --bundle {host}/bundle --data-directory {host}/data");
         let log = File::create(self.get_path(host).join("supervisor.log")).unwrap();
-        let child = build_command(self.directory.path(), &arguments).stderr(log).spawn().unwrap();
+        let child = build_command_of(self.executable, self.directory.path(), &arguments)
+            .stderr(log)
+            .spawn()
+            .unwrap();
         assert!(self.supervisors.insert(host, child).is_none());
     }
 

@@ -9,6 +9,8 @@ use buttonwood_node::{AggregatorClient, FIRST_INCARNATION, MembershipDigest, pul
 use buttonwood_protocol::{
     ChainId, GroupId, Height, KeyHolder, NetworkId, NodeId, NodeRecord, Registry, list_replicas,
 };
+use buttonwood_replication::{AdminError, check_aggregator_version};
+use buttonwood_runtime::FormatVersion;
 use buttonwood_transport::Endpoint;
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -208,21 +210,13 @@ impl Member {
         &self,
         deadline: Instant,
     ) -> Result<(ChainId, Height), DeploymentError> {
-        let deployment = Deployment::open(&self.root)?;
-        let credential = self.request.replicas.first().map(|replica| replica.credential);
-        let mut records = deployment.list_records().into_iter();
-        let record = records.find(|signed| Some(signed.record.credential) == credential);
-        let record =
-            record.ok_or_else(|| refuse_change("the answer to the request is not installed"))?;
-        let chain = record.record.node.get_chain().expect("the installation checked the record");
-        let secret = self.read_secret(record.record.credential)?;
-        let admin = Operator::from_credential(&deployment, record, secret)?;
+        let (chain, admin) = self.create_admin()?;
         admin
             .initialize_group(GroupId::Chain(chain), get_preferred_leader(chain), deadline)
             .await?;
         replace_file(&self.root.join(layout::INITIALIZED_CHAIN_MARKER), &[], PUBLIC_MODE)?;
         let aggregator = AggregatorClient::new(admin.get_endpoint());
-        let registry = deployment.read_registry()?;
+        let registry = admin.deployment.read_registry()?;
         retry_until(deadline, format!("a certified epoch of chain {chain}"), || async {
             match aggregator.call(GetChain { chain }).await.map(|view| view.header.height) {
                 Ok(Height(0)) => Err("the aggregator holds only its first header".to_owned()),
@@ -234,6 +228,41 @@ impl Member {
             }
         })
         .await
+    }
+
+    /// Makes the chain write the highest format version of this executable. The operator must have finalized it.
+    pub async fn finalize_upgrade(
+        &self,
+        deadline: Instant,
+    ) -> Result<(ChainId, FormatVersion), DeploymentError> {
+        let (chain, admin) = self.create_admin()?;
+        pull_aggregator_records(&admin.endpoint, admin.deployment.read_registry()?, chain).await;
+        let version = admin.endpoint.get_host().get_max_format_version();
+        // Before the member's directory shuts out the previous release.
+        check_aggregator_version(&admin.endpoint, version).await.map_err(|error| match error {
+            AdminError::Refused { cause, .. } => refuse_change(cause),
+            error => DeploymentError::Timeout {
+                condition: "the aggregator's format version".to_owned(),
+                last_error: error.to_string(),
+            },
+        })?;
+        admin
+            .finalize_upgrade(&Vec::from_iter(list_replicas(GroupId::Chain(chain))), deadline)
+            .await?;
+        Ok((chain, version))
+    }
+
+    /// Returns the chain, and an administrator with the credential of its first replica.
+    fn create_admin(&self) -> Result<(ChainId, Operator), DeploymentError> {
+        let deployment = Deployment::open(&self.root)?;
+        let credential = self.request.replicas.first().map(|replica| replica.credential);
+        let mut records = deployment.list_records().into_iter();
+        let record = records.find(|signed| Some(signed.record.credential) == credential);
+        let record =
+            record.ok_or_else(|| refuse_change("the answer to the request is not installed"))?;
+        let chain = record.record.node.get_chain().expect("the installation checked the record");
+        let secret = self.read_secret(record.record.credential)?;
+        Ok((chain, Operator::from_credential(&deployment, record, secret)?))
     }
 }
 

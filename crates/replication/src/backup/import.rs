@@ -6,6 +6,7 @@ use tokio::task::JoinSet;
 use super::{BackupChunk, Content};
 use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::context::LOG_DIRECTORY;
+use crate::format_version::{find_required_version, read_imported_version};
 use crate::history::StoredHistory;
 use crate::log::Log;
 use crate::payload::Proposal;
@@ -26,7 +27,7 @@ pub struct ImportedBackup {
 pub(super) fn find_cold_segment(entry: &Entry) -> Option<ColdSegment> {
     match entry.payload.to_proposal()? {
         Proposal::ColdSegment(segment) => Some(*segment),
-        Proposal::Command(_) => None,
+        Proposal::Command(_) | Proposal::FormatVersion(_) => None,
     }
 }
 
@@ -39,6 +40,10 @@ pub async fn import_backup(
     fn describe_error(error: impl ToString) -> String {
         error.to_string()
     }
+    let adopt_version = |version| {
+        directory.get_host().check_format_version(version).map_err(describe_error)?;
+        directory.raise_format_version(version).map_err(describe_error)
+    };
     let Content::Start { flushed_id } = read_chunk()?.0 else {
         return Err("the first chunk does not start a backup".to_owned());
     };
@@ -59,6 +64,7 @@ pub async fn import_backup(
                     .zip(next_index..)
                     .all(|(entry, index)| entry.id.index == index) =>
             {
+                adopt_version(find_required_version(&entries))?;
                 next_index += entries.len() as u64;
                 unsynced_bytes += entries.iter().map(Entry::get_size_bytes).sum::<usize>();
                 logged_segments.extend(entries.iter().filter_map(find_cold_segment));
@@ -80,6 +86,7 @@ pub async fn import_backup(
     };
     log.wait_until_synced().await.map_err(describe_error)?;
     let imported = importer.finish().map_err(describe_error)?;
+    adopt_version(read_imported_version(&imported))?;
     if decode_applied_id(imported.get(APPLIED_ID_KEY)) != flushed_id {
         return Err("the state does not end where the log starts".to_owned());
     }

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use crate::Role;
 use crate::applier::FlushedState;
 use crate::context::ReplicaContext;
+use crate::format_version::read_imported_version;
 use crate::history::HistoryGuard;
 use crate::messages::{
     PeerRequest, Refusal, Reply, Response, SNAPSHOT_CHUNK_BYTES, StateCopyRequest, StateCopyService,
@@ -51,9 +52,13 @@ pub(super) async fn copy_state(
                 let write = move || importer.write_chunk(&chunk).map(|()| importer);
                 importer = context.run_blocking(write).await?;
             }
-            Response::LogEntry(entry) if accepts_entries => missing_entries.push(entry),
+            Response::LogEntry(entry) if accepts_entries => {
+                peers.check_format_version(entry.payload.get_format_version())?;
+                missing_entries.push(entry);
+            }
             Response::StateSent => {
                 let imported = context.run_blocking(|| importer.finish()).await?;
+                peers.check_format_version(read_imported_version(&imported))?;
                 return Ok(Some(StateCopy { imported, missing_entries, history_guard }));
             }
             Response::FragmentSent { previous_id }

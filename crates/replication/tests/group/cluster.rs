@@ -42,6 +42,8 @@ pub struct Cluster {
     pub aggregator_keys: Arc<Mutex<Vec<PublicKey>>>,
     /// Whether a replica that starts waits for its address, which a clone may have.
     pub has_clones: Arc<Mutex<bool>>,
+    /// By replica index, whether its next start runs the next release.
+    pub is_upgraded: Arc<Mutex<[bool; 3]>>,
     replicas: Vec<Slot<Replica<History>>>,
     operator: Slot<Endpoint>,
     network: TestNetwork,
@@ -79,6 +81,7 @@ impl Cluster {
             object_stores: Arc::default(),
             aggregator_keys: Arc::default(),
             has_clones: Arc::default(),
+            is_upgraded: Arc::default(),
             replicas: Vec::new(),
             operator: Slot::default(),
             network: network.clone(),
@@ -121,11 +124,13 @@ impl Cluster {
         self.replicas.push(slot.clone());
         let check = self.initialization_check.clone();
         let inputs = (self.network.clone(), self.settings.clone(), slot, check);
-        let object_stores = self.object_stores.clone();
+        let (object_stores, is_upgraded) = (self.object_stores.clone(), self.is_upgraded.clone());
         let (aggregator_keys, has_clones) = (self.aggregator_keys.clone(), self.has_clones.clone());
         self.machines.push(self.simulation.add_machine(node.to_string(), move |host| {
             let store = object_stores.lock().unwrap()[index].clone();
             let host = host.with_object_store(store.map(|store| Arc::new(store) as _));
+            let host =
+                if is_upgraded.lock().unwrap()[index] { host.with_next_version() } else { host };
             let (network, settings, slot, check) = inputs.clone();
             *slot.lock().unwrap() = None;
             let aggregator_keys = aggregator_keys.lock().unwrap().clone();
@@ -240,12 +245,19 @@ impl Cluster {
         runtime.spawn(operation(replica))
     }
 
-    fn run_on_operator<F: Future<Output: Send> + Send + 'static>(
+    pub fn spawn_on_operator<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        operation: impl FnOnce(Endpoint) -> F,
+    ) -> JoinHandle<F::Output> {
+        let (endpoint, runtime) = self.operator.lock().unwrap().clone().unwrap();
+        runtime.spawn(operation(endpoint))
+    }
+
+    pub fn run_on_operator<F: Future<Output: Send> + Send + 'static>(
         &mut self,
         operation: impl FnOnce(Endpoint) -> F,
     ) -> F::Output {
-        let (endpoint, runtime) = self.operator.lock().unwrap().clone().unwrap();
-        self.wait_for_task(runtime.spawn(operation(endpoint)))
+        self.wait_for_task(self.spawn_on_operator(operation))
     }
 
     pub fn initialize_group(&mut self, first_leader: u8) -> Result<(), AdminError> {

@@ -2,6 +2,7 @@
 
 mod batching;
 mod cluster;
+mod format_versions;
 mod histories;
 mod history;
 mod leader_placement;

@@ -9,10 +9,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{GroupId, Hash, NetworkId, NodeId};
 use buttonwood_replication::{BackupChunk, BackupStream, ImportedBackup, import_backup};
-use buttonwood_runtime::Host;
-use buttonwood_storage::{
-    ColdSegment, DataDirectory, DirectoryIdentity, FORMAT_VERSION, READABLE_FORMAT_VERSIONS,
-};
+use buttonwood_runtime::{FormatVersion, Host};
+use buttonwood_storage::{ColdSegment, DataDirectory, DirectoryIdentity};
 use buttonwood_transport::Endpoint;
 use tempfile::{NamedTempFile, TempDir};
 use tokio::time::Instant;
@@ -25,9 +23,17 @@ use crate::files::get_parent;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
-    pub format_version: u32,
-    pub network: NetworkId,
-    pub node: NodeId,
+    format_version: u32,
+    network: NetworkId,
+    node: NodeId,
+}
+
+impl Header {
+    /// The previous release must read a backup from before the finalization, whichever executable has made it.
+    /// The import checks the version of the log and the state.
+    pub fn new(network: NetworkId, node: NodeId) -> Self {
+        Self { format_version: FormatVersion::MIN.0.into(), network, node }
+    }
 }
 
 pub struct BackupSummary {
@@ -85,7 +91,7 @@ pub async fn copy_replica(
     describe_group(replica)?;
     let mut frames = FrameWriter::create(get_parent(path)).with_path("create", path)?;
     let (host, network) = (endpoint.get_host(), endpoint.get_network_id());
-    let header = Header { format_version: FORMAT_VERSION, network, node: replica };
+    let header = Header::new(network, replica);
     frames.write_frame(&header).with_path("write", path)?;
     let base_parts = base.as_ref().map(|base| base.parts.clone());
     let parts = base.map(|base| PartWriter::create(path, base));
@@ -172,8 +178,8 @@ fn open_backup(
             .map(|group| [format!("format version {version}"), format!("network {network}"), group])
     };
     let found = describe_origin(header.format_version, header.network, header.node)?;
-    let is_readable = READABLE_FORMAT_VERSIONS.contains(&header.format_version);
-    let expected_version = if is_readable { header.format_version } else { FORMAT_VERSION };
+    let max_version = Host::real().get_max_format_version().0.into();
+    let expected_version = header.format_version.clamp(1, max_version);
     let mut fields = found.into_iter().zip(describe_origin(expected_version, network, node)?);
     if let Some((found, expected)) = fields.find(|(found, expected)| found != expected) {
         return Err(BackupError::Foreign { found, expected });

@@ -6,7 +6,7 @@ use std::path::Path;
 use buttonwood_archiver::ChunkSink;
 use buttonwood_protocol::Hash;
 use buttonwood_replication::{BackupChunk, BackupEditor};
-use buttonwood_storage::{DirectoryIdentity, FORMAT_VERSION};
+use buttonwood_storage::DirectoryIdentity;
 
 use super::BackupError;
 use super::file::{ChunkReader, Header};
@@ -22,7 +22,7 @@ impl BackupWriter {
     pub fn create(path: &Path, identity: DirectoryIdentity) -> Result<Self, BackupError> {
         let DirectoryIdentity { network, node } = identity;
         let mut frames = FrameWriter::create(get_parent(path)).with_path("create", path)?;
-        let header = Header { format_version: FORMAT_VERSION, network, node };
+        let header = Header::new(network, node);
         frames.write_frame(&header).with_path("write", path)?;
         Ok(Self(frames))
     }

@@ -12,7 +12,7 @@ use buttonwood_messages::health::{HealthService, NodeReport};
 use buttonwood_metrics::{CONTENT_TYPE, Monitored, Scrape};
 use buttonwood_node::{MembershipSync, NodeContext};
 use buttonwood_protocol::NodeId;
-use buttonwood_runtime::{Listener, Socket};
+use buttonwood_runtime::{FormatVersion, Listener, Socket};
 use buttonwood_transport::serve_rpc;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -131,6 +131,9 @@ impl Monitor {
         scrape.add_gauge("buttonwood_node_is_ready", "1 while /readyz succeeds", is_ready.into());
         let version = self.context.registry.get().get_version().0 as f64;
         scrape.add_gauge("buttonwood_node_registry_version", "The cached registry", version);
+        let FormatVersion(version) = self.context.get_host().get_max_format_version();
+        let help = "The highest format version that the executable supports";
+        scrape.add_gauge("buttonwood_node_max_format_version", help, version.into());
         process::collect_host_metrics(self.context.get_host(), &mut scrape);
         process::collect_process_metrics(self.start_time_ms, &mut scrape);
         if let Some(path) = &self.data_directory {

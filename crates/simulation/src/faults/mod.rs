@@ -9,6 +9,7 @@ mod operator;
 mod partitions;
 mod processes;
 mod sick_leaders;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -127,6 +128,9 @@ impl<'a> FaultInjector<'a> {
         let deadline = self.get_elapsed() + duration;
         if self.cluster.network.configuration.protocol_version == ProtocolVersion::V1 {
             self.schedule_upgrades(duration);
+        }
+        if self.cluster.network.configuration.has_upgrade {
+            self.schedule_rollout(duration);
         }
         loop {
             self.run_up_to(max_gap_ms);

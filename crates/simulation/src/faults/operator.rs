@@ -19,7 +19,7 @@ const MAX_ROUND_TRIPS_BEFORE_KILL: u64 = 16;
 #[derive(Default)]
 pub(super) struct OperatorState {
     /// The rest of the current change to the registry, whose commands run one after another.
-    queue: VecDeque<OperatorCommand>,
+    pub queue: VecDeque<OperatorCommand>,
     running: Option<(OperatorCommand, Task<()>)>,
     /// Checkers are removed in order of id.
     removed_checker_count: u16,

@@ -239,6 +239,7 @@ impl Cluster {
             object_store: self.get_object_store(node),
             stop: Arc::default(),
             reload: Some(Arc::default()),
+            rollout: self.rollout.clone(),
         };
         let own_program = program.clone();
         let run = move |host| own_program.clone().run(host);

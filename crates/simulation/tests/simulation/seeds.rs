@@ -88,3 +88,14 @@ fn recoveries_from_a_backup_keep_every_invariant() {
         assert!(reports.iter().any(|report| report.counters.get_count(&name) > 0), "no {name}");
     }
 }
+
+#[test]
+fn rolling_upgrades_and_rollbacks_keep_every_invariant() {
+    let reports = Vec::from_iter((40..46).map(|seed| {
+        println!("seed {seed}");
+        run_seed(Configuration { has_upgrade: true, ..Configuration::draw(seed) })
+    }));
+    for name in ["fault: rollback of a node", "log: finalizing a format version"] {
+        assert!(reports.iter().all(|report| report.counters.get_count(name) > 0), "no {name}");
+    }
+}

@@ -55,3 +55,29 @@ fn a_start_rewrites_an_identity_that_is_overwritten_or_has_an_earlier_or_flipped
     std::fs::write(&path, other_node).unwrap();
     assert!(DataDirectory::open(&Host::real(), root.path(), IDENTITY).is_err());
 }
+
+#[test]
+fn only_a_raised_format_version_shuts_out_the_previous_release() {
+    use buttonwood_runtime::FormatVersion;
+    use buttonwood_runtime::next_version::NEXT_FORMAT_VERSION;
+
+    let (root, next_host) = (tempfile::tempdir().unwrap(), Host::real().with_next_version());
+    let open = |host: &Host| DataDirectory::open(host, root.path(), IDENTITY);
+    assert_eq!(open(&next_host).unwrap().get_format_version(), FormatVersion::MIN);
+    assert!(open(&Host::real()).is_ok());
+
+    let directory = open(&next_host).unwrap();
+    for version in [NEXT_FORMAT_VERSION, FormatVersion::MIN] {
+        directory.raise_format_version(version).unwrap();
+    }
+    drop(directory);
+    let error = open(&Host::real()).err().unwrap().to_string();
+    assert!(error.contains(&format!("has format_version {NEXT_FORMAT_VERSION}")), "{error}");
+
+    // The checksum tells a flipped digit from an earlier version.
+    let path = root.path().join("identity");
+    let [raised, flipped] = [NEXT_FORMAT_VERSION, FormatVersion::MIN].map(|it| format!("={it}\n"));
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replacen(&raised, &flipped, 1))
+        .unwrap();
+    assert_eq!(open(&next_host).unwrap().get_format_version(), NEXT_FORMAT_VERSION);
+}

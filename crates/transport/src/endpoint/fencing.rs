@@ -52,7 +52,7 @@ impl Endpoint {
         let exchange = Box::pin(async {
             let (hello, ..) =
                 self.exchange_hellos(address, self.0.node, NO_SERVICE_ID, key_rotations).await?;
-            Ok(matches!(hello, Ok(Err(Refusal::OldIncarnation { .. }))))
+            Ok(matches!(hello, Ok((Err(Refusal::OldIncarnation { .. }), _))))
         });
         limit_handshake_time(exchange).await.unwrap_or(false)
     }
@@ -66,12 +66,13 @@ impl Endpoint {
     ) -> io::Result<()> {
         match (refusal, client) {
             (Refusal::OldIncarnation { node, .. }, _) => {
-                write_hello(stream, &self.0.directory.get_record(*node)).await?;
+                write_hello(stream, &self.0.host, &self.0.directory.get_record(*node)).await?;
             }
             (Refusal::InvalidSignature { node }, Some(client))
                 if ![*node, self.0.node].contains(&NodeId::Operator) =>
             {
-                let key_rotations: Vec<_> = read_hello(stream).await?.unwrap_or_default();
+                let hello = read_hello(stream, &self.0.host).await?;
+                let key_rotations = hello.map_or(Vec::new(), |(key_rotations, _)| key_rotations);
                 self.adopt_record(client, &key_rotations);
             }
             _ => {}
@@ -82,7 +83,7 @@ impl Endpoint {
     /// The client's side of the frame that follows [`Refusal::OldIncarnation`].
     pub(super) async fn receive_later_record(&self, stream: &mut TlsStream) {
         // The operator's directory must stay that of its files.
-        if let Ok(Ok(Some(signed))) = read_hello(stream).await
+        if let Ok(Ok((Some(signed), _))) = read_hello(stream, &self.0.host).await
             && self.0.node != NodeId::Operator
         {
             self.adopt_record(signed, &[]);

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use buttonwood_protocol::{NodeId, NodeRecord, PublicKey};
-use buttonwood_runtime::{Listener, Socket};
+use buttonwood_runtime::{FormatVersion, Listener, Socket};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -98,26 +98,32 @@ impl Endpoint {
 
     async fn answer_handshake(&self, socket: Socket) -> io::Result<()> {
         let (mut stream, tls_key) = self.0.tls.accept(socket).await?;
-        let hello = read_hello::<ClientHello>(&mut stream).await?;
-        let client = hello.as_ref().ok().map(|hello| hello.identity.record.clone());
+        let hello = read_hello::<ClientHello>(&mut stream, &self.0.host).await?;
+        let client = hello.as_ref().ok().map(|(hello, _)| hello.identity.record.clone());
         // Before the admission, so that no rotation falls between the two.
         let operator_key = self.0.operator_key.subscribe();
-        match hello.and_then(|hello| self.admit_client(hello, tls_key)) {
+        match hello.and_then(|(hello, version)| self.admit_client(hello, version, tls_key)) {
             Ok(Admission { peer, queue, slot }) => {
-                write_hello(&mut stream, &ServerHello::Ok(self.get_identity())).await?;
+                write_hello(&mut stream, &self.0.host, &ServerHello::Ok(self.get_identity()))
+                    .await?;
                 let operator_key = (peer.node == NodeId::Operator).then_some(operator_key);
                 slot.send(Connection { stream, peer, queue, operator_key });
                 Ok(())
             }
             Err(refusal) => {
-                write_hello(&mut stream, &ServerHello::Err(refusal.clone())).await?;
+                write_hello(&mut stream, &self.0.host, &ServerHello::Err(refusal.clone())).await?;
                 Box::pin(self.complete_refusal(&mut stream, &refusal, client)).await?;
                 Err(io::Error::other(refusal))
             }
         }
     }
 
-    fn admit_client(&self, hello: ClientHello, tls_key: PublicKey) -> Result<Admission, Refusal> {
+    fn admit_client(
+        &self,
+        hello: ClientHello,
+        format_version: FormatVersion,
+        tls_key: PublicKey,
+    ) -> Result<Admission, Refusal> {
         let ClientHello { identity, server, service_id } = hello;
         let peer = self.authenticate_peer(identity, tls_key)?;
         if server != self.0.node {
@@ -134,6 +140,7 @@ impl Endpoint {
         }
         let slot = service.connections.try_reserve_owned().map_err(|_| unavailable)?;
         let queue = Arc::new(SendQueue::new(peer.node, service.send_queue_bytes));
+        queue.set_format_version(format_version);
         let direction = Direction::Inbound { service_id, max_connections: service.max_connections };
         self.track_connection(&peer, direction, &queue)?;
         let observer = self.0.client_observers.lock().get(&service_id).cloned();

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use buttonwood_protocol::{NodeId, PublicKey, RegistryUpdate};
+use buttonwood_runtime::FormatVersion;
 use tokio::time::Instant;
 
 use super::fencing::MAX_KEY_ROTATIONS;
@@ -29,25 +30,25 @@ impl Endpoint {
         get_host(node).is_some_and(|host| Some(host) == get_host(self.get_node_id()))
     }
 
-    /// Also returns the server's TLS key.
+    /// Also returns the connection's format version and the server's TLS key.
     pub(super) async fn exchange_hellos(
         &self,
         address: &str,
         server: NodeId,
         service_id: u8,
         key_rotations: &[RegistryUpdate],
-    ) -> io::Result<(Result<ServerHello, Refusal>, TlsStream, PublicKey)> {
+    ) -> io::Result<(Result<(ServerHello, FormatVersion), Refusal>, TlsStream, PublicKey)> {
         let socket = self.0.host.connect(address).await?;
         let (mut stream, tls_key) = self.0.tls.connect(socket).await?;
         let hello = ClientHello { identity: self.get_identity(), server, service_id };
-        write_hello(&mut stream, &hello).await?;
-        let hello = read_hello(&mut stream).await?;
-        if let Ok(Err(Refusal::OldIncarnation { .. })) = hello {
+        write_hello(&mut stream, &self.0.host, &hello).await?;
+        let hello = read_hello(&mut stream, &self.0.host).await?;
+        if let Ok((Err(Refusal::OldIncarnation { .. }), _)) = hello {
             self.receive_later_record(&mut stream).await;
-        } else if let Ok(Err(Refusal::InvalidSignature { .. })) = hello {
+        } else if let Ok((Err(Refusal::InvalidSignature { .. }), _)) = hello {
             let first_index = key_rotations.len().saturating_sub(MAX_KEY_ROTATIONS);
             // The refusal is the result, also if the server has closed the connection.
-            _ = write_hello(&mut stream, &&key_rotations[first_index..]).await;
+            _ = write_hello(&mut stream, &self.0.host, &&key_rotations[first_index..]).await;
         }
         Ok((hello, stream, tls_key))
     }
@@ -72,7 +73,9 @@ impl Endpoint {
         self.0.health.record_handshake(node, Instant::now());
         queue.report_stalls_to(self.0.health.clone());
         let reject = |refusal| TransportError::Unauthenticated { node, refusal };
-        let identity = hello.map_err(reject)?.map_err(|refusal| match refusal {
+        let (hello, format_version) = hello.map_err(reject)?;
+        queue.set_format_version(format_version);
+        let identity = hello.map_err(|refusal| match refusal {
             Refusal::OldIncarnation { node: replaced, highest, .. } if replaced == node => {
                 TransportError::Replaced { node, incarnation: highest }
             }

@@ -15,7 +15,8 @@ use super::{get_repository_root, list_directory, list_files_recursively};
 
 /// No release holds their formats.
 const EXCLUDED_CRATES: [&str; 3] = ["bench", "rogue", "simulation"];
-const EXCLUDED_MODULES: [&str; 5] = ["fuzzing", "model", "simulation", "testing", "tests"];
+const EXCLUDED_MODULES: [&str; 6] =
+    ["fuzzing", "model", "next_version", "simulation", "testing", "tests"];
 const CONSTANT_TYPES: [&str; 3] = ["FileKind", "PackedTable<", "Table<"];
 const CONSTANT_SUFFIXES: [&str; 6] = ["_FORMAT", "_KEY", "_MAGIC", "_PREFIX", "_TAG", "_VERSION"];
 /// By crate, the constants and aliases that shape a format, although no encoded type names them.
@@ -154,7 +155,12 @@ fn describe_item(item: &Item) -> Vec<String> {
             }
         }
         Item::Enum(item) => {
-            for (index, variant) in item.variants.iter().enumerate() {
+            let is_released = |variant: &&syn::Variant| {
+                !format_attributes(&variant.attrs, "cfg").contains("next-version")
+            };
+            for (index, variant) in
+                item.variants.iter().enumerate().filter(|(_, it)| is_released(it))
+            {
                 let (name, variant_name) = (&item.ident, &variant.ident);
                 if let Some((_, value)) = &variant.discriminant {
                     lines.push(format!("enum {name} {variant_name} = {}", format_tokens(value)));

@@ -9,9 +9,9 @@ use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, OperationReceipt, 
 use crate::harness::{Outcome, TOKEN, wait_until, withdraw_unchecked};
 use crate::hosts::{CHAIN_COUNT, Hosts, Load, get_wallet};
 
-const CHAIN: ChainId = ChainId(CHAIN_COUNT);
+pub const CHAIN: ChainId = ChainId(CHAIN_COUNT);
 const OWN_TOKEN: TokenId = TokenId { issuer: CHAIN, index: 0 };
-const MEMBER_HOSTS: [&str; 4] = ["127.0.0.21", "127.0.0.22", "127.0.0.23", "127.0.0.24"];
+pub const MEMBER_HOSTS: [&str; 4] = ["127.0.0.21", "127.0.0.22", "127.0.0.23", "127.0.0.24"];
 
 impl Hosts {
     /// Uses two ports of the block that this value has reserved.
@@ -27,7 +27,7 @@ impl Hosts {
     }
 }
 
-async fn withdraw(
+pub async fn withdraw(
     client: &Client,
     sender: &Wallet,
     (source, destination): (ChainId, ChainId),
@@ -55,7 +55,7 @@ pub fn install_admission(hosts: &Hosts, arguments: &str) -> Outcome {
     hosts.run(&format!("member install {arguments} --network {network}"))
 }
 
-fn admit_member(hosts: &Hosts) {
+pub fn admit_member(hosts: &Hosts) {
     let replicas =
         MEMBER_HOSTS[..3].iter().map(|host| format!("--replica {}", hosts.format_replica(host)));
     let replicas = Vec::from_iter(replicas).join(" ");

@@ -11,6 +11,7 @@ mod repairs;
 mod rotation;
 mod stale_files;
 mod status;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::process::Command;

@@ -1,4 +1,4 @@
-//! The `buttonwood` binary: parses the command line and runs one command.
+//! Parses the command line and runs one command. It is a library so that a second executable costs only a link.
 
 mod allocator;
 mod amounts;
@@ -53,7 +53,7 @@ use crate::arguments::{Arguments, Command, GlobalOptions};
 use crate::failure::{Failure, IoContext};
 use crate::output::Printer;
 
-fn main() -> ExitCode {
+pub fn run_command_line() -> ExitCode {
     let (printer, result) = match Arguments::try_parse() {
         Ok(Arguments { options, command }) => {
             let printer = Printer { is_json: options.json };
