@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use buttonwood_ed25519_ifma::{SignedMessage, verify_batch};
+use buttonwood_ed25519_ifma::{Backend, SignedMessage};
 use ed25519_zebra::{Signature, SigningKey, VerificationKeyBytes, batch};
 
 const BATCH_SIZES: [usize; 13] = [1, 2, 3, 5, 10, 20, 50, 100, 200, 250, 500, 1_024, 4_096];
@@ -18,10 +18,6 @@ fn verify_with_library(batch: &[SignedMessage]) -> bool {
     verifier.verify(rand::rng()).is_ok()
 }
 
-fn verify_in_lanes(batch: &[SignedMessage]) -> bool {
-    verify_batch(batch, rand::random()).expect("the processor has AVX-512 IFMA")
-}
-
 fn main() {
     let signed = Vec::from_iter((0..BATCH_SIZES[BATCH_SIZES.len() - 1]).map(|_| {
         let key = SigningKey::from(rand::random::<[u8; 32]>());
@@ -32,20 +28,23 @@ fn main() {
         signature,
         message: &MESSAGE,
     }));
-    println!("batch  library  lanes  (medians of {ROUND_COUNT} alternating rounds)");
-    for size in BATCH_SIZES {
-        let mut times_us = [Vec::new(), Vec::new()];
+    let is_supported = |backend: &Backend| backend.verify_batch(&[], [0; 32]).is_some();
+    let backends = Vec::from_iter(Backend::ALL.into_iter().filter(is_supported));
+    println!("batch [library, {backends:?}] (medians of {ROUND_COUNT} alternating rounds)");
+    for batch in BATCH_SIZES.map(|size| &items[..size]) {
+        let mut times_us = vec![Vec::new(); 1 + backends.len()];
         for _ in 0..ROUND_COUNT {
-            for (times_us, verify) in
-                times_us.iter_mut().zip([verify_with_library, verify_in_lanes])
-            {
+            let variants = [None].into_iter().chain(backends.iter().map(Some));
+            for (times_us, backend) in times_us.iter_mut().zip(variants) {
                 let started_at = Instant::now();
-                assert!(verify(&items[..size]));
-                times_us.push(started_at.elapsed().as_secs_f64() * 1e6 / size as f64);
+                let verdict = backend.and_then(|it| it.verify_batch(batch, rand::random()));
+                assert!(verdict.unwrap_or_else(|| verify_with_library(batch)));
+                times_us.push(started_at.elapsed().as_secs_f64() * 1e6 / batch.len() as f64);
             }
         }
-        let [library_us, lanes_us] = times_us
-            .map(|mut times| *times.select_nth_unstable_by(ROUND_COUNT / 2, f64::total_cmp).1);
-        println!("{size:5}  {library_us:7.1}  {lanes_us:5.1}");
+        let medians = times_us
+            .iter_mut()
+            .map(|times_us| *times_us.select_nth_unstable_by(ROUND_COUNT / 2, f64::total_cmp).1);
+        println!("{:5} {:5.1?}", batch.len(), Vec::from_iter(medians));
     }
 }

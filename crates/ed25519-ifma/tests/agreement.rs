@@ -1,9 +1,9 @@
-//! Checks that a batch is accepted exactly if `ed25519-zebra` accepts each of its signatures. On a
-//! processor without AVX-512 IFMA, only the library is compared with the expected results.
+//! Checks that a batch is accepted exactly if `ed25519-zebra` accepts each of its signatures. Each
+//! backend that the processor supports is compared with the expected results, and so is the library.
 
 use std::collections::BTreeSet;
 
-use buttonwood_ed25519_ifma::{SignedMessage, verify_batch};
+use buttonwood_ed25519_ifma::{Backend, SignedMessage};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -77,7 +77,10 @@ fn check_batch(cases: &[Case], is_valid: bool) {
     });
     assert_eq!(is_accepted_by_library, is_valid, "the library, on {cases:?}");
     let seed = rand::random();
-    assert_ne!(verify_batch(&batch, seed), Some(!is_valid), "seed {seed:?}, on {cases:?}");
+    for backend in Backend::ALL {
+        let verdict = backend.verify_batch(&batch, seed);
+        assert_ne!(verdict, Some(!is_valid), "{backend:?} with seed {seed:?}, on {cases:?}");
+    }
 }
 
 #[test]

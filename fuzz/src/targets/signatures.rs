@@ -1,10 +1,10 @@
-//! Compares the AVX-512 batch verifier with `ed25519-zebra`.
+//! Compares each backend of the batch verifier with `ed25519-zebra`.
 //!
 //! An input is a byte of flags and some records. A record is a byte of flags and three 32-byte
 //! values. They are a key, `R` and `s`, or else a secret, a nonce and a message to sign, so that
 //! mutations also yield valid signatures.
 
-use buttonwood_ed25519_ifma::{SignedMessage, verify_batch};
+use buttonwood_ed25519_ifma::{Backend, SignedMessage};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_zebra::{Signature, VerificationKey};
@@ -62,7 +62,9 @@ pub fn run_batch(input: &[u8]) -> bool {
         signature,
         message,
     }));
-    let verdict = verify_batch(&batch, Sha256::digest(input).into());
-    assert_ne!(verdict, Some(!is_valid), "the batch verifier disagrees with the library");
+    for backend in Backend::ALL {
+        let verdict = backend.verify_batch(&batch, Sha256::digest(input).into());
+        assert_ne!(verdict, Some(!is_valid), "{backend:?} disagrees with the library");
+    }
     is_valid
 }

@@ -2,7 +2,8 @@
 
 use std::arch::x86_64::*;
 
-use super::vector::{LANE_COUNT, LaneMask, Vector, broadcast, from_lanes, to_lanes};
+use super::vector::{Vector, broadcast, from_lanes, to_lanes};
+use crate::curve::{LANE_COUNT, LaneMask, read_limb_lanes};
 
 pub const LIMB_COUNT: usize = 5;
 const LIMB_BITS: u32 = 51;
@@ -10,6 +11,14 @@ const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 const ZERO: Vector = broadcast(0);
 /// `2^255` modulo `p`.
 const NINETEEN: Vector = broadcast(19);
+
+#[cfg(test)]
+pub const MAX_LIMB_EXCESS: u64 = 1 << 18;
+
+#[cfg(test)]
+pub const fn get_limb_bits(_: usize) -> u32 {
+    LIMB_BITS
+}
 
 /// Evaluates `$body` for each limb. Unlike a loop or a closure, it is always unrolled and inlined.
 macro_rules! for_each_limb {
@@ -69,16 +78,6 @@ impl Columns {
 }
 
 impl FieldElements {
-    pub const ZERO: Self = Self::from_limbs([0; _]);
-    pub const ONE: Self = Self::from_limbs([1, 0, 0, 0, 0]);
-    const SQRT_MINUS_ONE: Self = Self::from_limbs([
-        1718705420411056,
-        234908883556509,
-        2233514472574048,
-        2117202627021982,
-        765476049583133,
-    ]);
-
     /// Returns the same element in every lane.
     pub const fn from_limbs(limbs: [u64; LIMB_COUNT]) -> Self {
         Self(for_each_limb!(index => broadcast(limbs[index])))
@@ -86,14 +85,7 @@ impl FieldElements {
 
     /// Reads the low 255 bits of each little-endian number. It may be `p` or more.
     pub fn from_bytes(numbers: &[[u8; 32]; LANE_COUNT]) -> Self {
-        Self(for_each_limb!(index => {
-            let first_bit = index * LIMB_BITS as usize;
-            let first_byte = (first_bit / 8).min(24);
-            from_lanes(numbers.each_ref().map(|bytes| {
-                let word = bytes[first_byte..].first_chunk().expect("8 bytes follow byte 24");
-                u64::from_le_bytes(*word) >> (first_bit - 8 * first_byte) & LIMB_MASK
-            }))
-        }))
+        Self(for_each_limb!(index => from_lanes(read_limb_lanes(numbers, index))))
     }
 
     /// Establishes the bound for any `limbs`: a carry is below `2^13`, and 19 times it below `2^18`.
@@ -165,12 +157,6 @@ impl FieldElements {
         Self(for_each_limb!(i => _mm512_mask_blend_epi64(mask, self.0[i], replacement.0[i])))
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn negate_lanes(&self, mask: LaneMask) -> Self {
-        self.replace_lanes(mask, &Self::ZERO.subtract(self))
-    }
-
     /// Lane `i` gets the element of lane `sources[i] % 8`.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
@@ -186,7 +172,7 @@ impl FieldElements {
 
     /// Returns the 51-bit limbs of the values below `p`.
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn to_canonical_limbs(self) -> [Vector; LIMB_COUNT] {
+    pub fn to_canonical_limbs(self) -> [Vector; LIMB_COUNT] {
         // A value is below `2 * p`. It is at least `p` exactly if adding 19 carries into bit 255.
         let (mut limbs, mut quotient) = (self.0, NINETEEN);
         for limb in limbs {
@@ -212,69 +198,4 @@ impl FieldElements {
     pub fn find_odd_lanes(&self) -> LaneMask {
         _mm512_test_epi64_mask(self.to_canonical_limbs()[0], broadcast(1))
     }
-
-    /// Returns a square root of each `u / v`, and the lanes that have one, as in RFC 8032, section 5.1.3.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn compute_ratio_roots<const COUNT: usize>(
-        ratios: &[(Self, Self); COUNT],
-    ) -> [(Self, LaneMask); COUNT] {
-        let (mut uv3, mut uv7) = ([Self::ZERO; COUNT], [Self::ZERO; COUNT]);
-        for (index, (u, v)) in ratios.iter().enumerate() {
-            let v2 = v.square();
-            uv3[index] = u.multiply(v).multiply(&v2);
-            uv7[index] = uv3[index].multiply(&v2.square());
-        }
-        let candidates = Interleaved(uv7).raise_to_root_exponent();
-        let candidates = candidates.square_and_multiply(0, &Interleaved(uv3)).0;
-        std::array::from_fn(|index| {
-            let ((u, v), candidate) = (&ratios[index], &candidates[index]);
-            let check = v.multiply(&candidate.square());
-            let (equal_lanes, opposite_lanes) =
-                (check.subtract(u).find_zero_lanes(), check.add(u).find_zero_lanes());
-            let root =
-                candidate.replace_lanes(opposite_lanes, &candidate.multiply(&Self::SQRT_MINUS_ONE));
-            (root, equal_lanes | opposite_lanes)
-        })
-    }
 }
-
-/// Independent elements. Each squaring waits for the previous one, so one vector alone leaves the
-/// multiplier idle.
-struct Interleaved<const COUNT: usize>([FieldElements; COUNT]);
-
-impl<const COUNT: usize> Interleaved<COUNT> {
-    /// Returns `self^(2^squaring_count) * factors`.
-    #[inline(never)]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn square_and_multiply(&self, squaring_count: u32, factors: &Self) -> Self {
-        let mut powers = self.0;
-        for _ in 0..squaring_count {
-            for power in &mut powers {
-                *power = power.square();
-            }
-        }
-        for (power, factor) in powers.iter_mut().zip(&factors.0) {
-            *power = power.multiply(factor);
-        }
-        Self(powers)
-    }
-
-    /// Returns `self^((p - 5) / 8)`. That exponent is `2^252 - 3`: 250 ones, a zero and a one.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn raise_to_root_exponent(&self) -> Self {
-        // The exponent of `ones_N` is N ones in binary.
-        let ones_2 = self.square_and_multiply(1, self);
-        let ones_4 = ones_2.square_and_multiply(2, &ones_2);
-        let ones_5 = ones_4.square_and_multiply(1, self);
-        let ones_10 = ones_5.square_and_multiply(5, &ones_5);
-        let ones_20 = ones_10.square_and_multiply(10, &ones_10);
-        let ones_40 = ones_20.square_and_multiply(20, &ones_20);
-        let ones_50 = ones_40.square_and_multiply(10, &ones_10);
-        let ones_100 = ones_50.square_and_multiply(50, &ones_50);
-        let ones_200 = ones_100.square_and_multiply(100, &ones_100);
-        ones_200.square_and_multiply(50, &ones_50).square_and_multiply(2, self)
-    }
-}
-
-#[cfg(test)]
-mod tests;

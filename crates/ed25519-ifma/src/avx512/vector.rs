@@ -3,11 +3,9 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-pub const LANE_COUNT: usize = 8;
+use crate::curve::{DigitRow, LANE_COUNT};
+
 pub type Vector = __m512i;
-/// Bit `i` stands for lane `i`.
-pub type LaneMask = __mmask8;
-pub const ALL_LANES: LaneMask = LaneMask::MAX;
 
 #[allow(unsafe_code)]
 pub const fn from_lanes(lanes: [u64; LANE_COUNT]) -> Vector {
@@ -23,6 +21,27 @@ pub const fn to_lanes(vector: Vector) -> [u64; LANE_COUNT] {
 
 pub const fn broadcast(value: u64) -> Vector {
     from_lanes([value; LANE_COUNT])
+}
+
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+pub fn subtract_one(vector: Vector) -> Vector {
+    _mm512_sub_epi64(vector, broadcast(1))
+}
+
+/// `word` has eight digits of `BITS` bits, each plus `2^(BITS - 1)`.
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+pub fn decode_digits<const BITS: usize>(word: u64) -> DigitRow<Vector> {
+    let shifts = from_lanes(std::array::from_fn(|lane| (lane * BITS) as u64));
+    let shifted = _mm512_srlv_epi64(broadcast(word), shifts);
+    let biased = _mm512_and_si512(shifted, broadcast((1 << BITS) - 1));
+    let digits = _mm512_sub_epi64(biased, broadcast(1 << (BITS - 1)));
+    DigitRow {
+        magnitudes: _mm512_abs_epi64(digits),
+        negative_lanes: _mm512_cmplt_epi64_mask(digits, broadcast(0)),
+        zero_lanes: _mm512_cmpeq_epi64_mask(digits, broadcast(0)),
+    }
 }
 
 /// Lane `j` of row `i` becomes lane `i` of row `j`.
