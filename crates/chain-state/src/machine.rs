@@ -315,7 +315,7 @@ impl StateMachine for ChainMachine {
         let limits = [balance_limit, MAX_LOADED_MAP_NODES, MAX_LOADED_MAP_NODES];
         for (map, max_loaded_nodes) in self.state.get_maps().into_iter().zip(limits) {
             map.store_changes(max_loaded_nodes, |hash, node| match node {
-                Some(node) => tables::MAP_NODES.put(store, hash, node),
+                Some(node) => tables::MAP_NODES.put(store, hash, &node),
                 None => tables::MAP_NODES.delete(store, hash),
             });
         }

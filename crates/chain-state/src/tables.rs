@@ -18,7 +18,7 @@ use super::machine::MachineSnapshot;
 use super::{Refusal, RunId};
 
 pub const SNAPSHOT: Table<(), MachineSnapshot> = Table::new(1);
-/// The nodes of the three Merkle maps.
+/// The pages of the three Merkle maps.
 pub const MAP_NODES: Table<Hash, StoredNode> = Table::new(2);
 /// Nonzero balances only.
 pub const BALANCES: Table<(Address, TokenId), Amount> = Table::new(3);

@@ -74,10 +74,35 @@ fn compute_model_root(model: &Model) -> Hash {
 struct NodeStore(BTreeMap<Hash, StoredNode>);
 
 impl NodeStore {
+    /// Counts the leaves and branches of all pages.
+    fn count_nodes(&self) -> usize {
+        let pages = Vec::from_iter(self.0.values().map(|node| node.clone().into_page().nodes));
+        assert!(pages.iter().all(|page| page.len() <= 63));
+        pages.concat().iter().filter(|node| !matches!(node, PrunedNode::Hash(_))).count()
+    }
+
+    /// Stores sorted `entries` as releases up to 0.3.0 did, and returns their root.
+    fn store_single_nodes(&mut self, entries: &[(u128, u128)]) -> Hash {
+        let node = match *entries {
+            [] => return compute_empty_root(),
+            [(key, value)] => StoredNode::Leaf { key, value },
+            [(first_key, _), .., (last_key, _)] => {
+                let bit = (first_key ^ last_key).ilog2();
+                let split = last_key >> bit << bit;
+                let (left, right) = entries.split_at(entries.partition_point(|it| it.0 < split));
+                let children = [left, right].map(|entries| self.store_single_nodes(entries));
+                StoredNode::Branch { split, children }
+            }
+        };
+        let hash = compute_reference_root(entries);
+        self.0.insert(hash, node);
+        hash
+    }
+
     fn store_changes(&mut self, map: &mut MerkleMap, is_evicted: bool) {
         map.store_changes(if is_evicted { 0 } else { usize::MAX }, |hash, node| {
             match node {
-                Some(node) => self.0.insert(*hash, *node),
+                Some(node) => self.0.insert(*hash, node),
                 None => self.0.remove(hash),
             };
         });
@@ -86,7 +111,7 @@ impl NodeStore {
 
 impl NodeSource for NodeStore {
     fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
-        self.0.get(hash).copied()
+        self.0.get(hash).cloned()
     }
 }
 
@@ -128,7 +153,7 @@ proptest! {
             map.finish_recording();
             store.store_changes(&mut map, is_evicted);
             prop_assert_eq!(map.compute_root(), compute_model_root(&model));
-            prop_assert_eq!(store.0.len(), (2 * model.len()).saturating_sub(1));
+            prop_assert_eq!(store.count_nodes(), (2 * model.len()).saturating_sub(1));
             let mut reopened = MerkleMap::from_root(map.compute_root());
             let reads = Vec::from_iter(model.keys().copied().map(Step::Get));
             run_steps(&reads, &mut reopened, &mut model, &store).unwrap();
@@ -137,10 +162,10 @@ proptest! {
 }
 
 #[test]
-fn eviction_keeps_only_the_nodes_that_were_visited_since_the_last_store() {
+fn eviction_keeps_only_the_pages_that_were_visited_since_the_last_store() {
     let mut map = MerkleMap::default();
-    (0..64).for_each(|key| map.put(key, key, &NoSource).unwrap());
-    for (visited_keys, max_loaded_nodes) in [(0..64, usize::MAX), (8..16, 100)] {
+    (0..256).for_each(|key| map.put(key, key, &NoSource).unwrap());
+    for (visited_keys, max_loaded_nodes) in [(0..256, usize::MAX), (40..48, 100)] {
         map.start_recording();
         visited_keys.for_each(|key| assert_eq!(map.get(key, &NoSource), Ok(Some(key))));
         map.finish_recording();
@@ -148,8 +173,20 @@ fn eviction_keeps_only_the_nodes_that_were_visited_since_the_last_store() {
     }
     // The remaining nodes are within this limit, so they stay although they are idle.
     map.store_changes(100, |_, _| {});
-    let loaded_keys = (0..64).filter(|key| map.get(*key, &NoSource).is_ok());
-    assert_eq!(Vec::from_iter(loaded_keys), Vec::from_iter(8..16));
+    let loaded_keys = (0..256).filter(|key| map.get(*key, &NoSource).is_ok());
+    assert_eq!(Vec::from_iter(loaded_keys), Vec::from_iter(32..64));
+}
+
+#[test]
+fn a_page_under_another_hash_is_an_error_each_time() {
+    let mut store = NodeStore::default();
+    let root = store.store_single_nodes(&[(1, 1)]);
+    store.0.insert(root, StoredNode::Leaf { key: 1, value: 2 });
+    let mut map = MerkleMap::from_root(root);
+    for _ in 0..2 {
+        assert!(matches!(map.get(1, &store), Err(MapError::Malformed(_))));
+        assert_eq!(map.compute_root(), root);
+    }
 }
 
 #[test]
@@ -240,9 +277,11 @@ proptest! {
 
     #[test]
     fn a_large_map_has_the_reference_root_and_recording_whenever_it_is_hashed_or_stored(
+        old_keys in prop::collection::vec(0..600u128, 0..200),
         rounds in prop::collection::vec((generate_many_steps(), any::<bool>()), 1..5),
     ) {
-        let (mut map, mut model, mut store) = (MerkleMap::default(), Model::new(), NodeStore::default());
+        let (mut model, mut store) = (Model::from_iter(old_keys.iter().map(|key| (key << 60, 7))), NodeStore::default());
+        let mut map = MerkleMap::from_root(store.store_single_nodes(&Vec::from_iter(model.clone())));
         for (steps, is_evicted) in rounds {
             let (previous_root, mut previous_model) = (map.compute_root(), model.clone());
             let (first_steps, last_steps) = steps.split_at(steps.len() / 2);
@@ -254,7 +293,10 @@ proptest! {
             let root = compute_reference_root(&Vec::from_iter(model.clone()));
             prop_assert_eq!(map.compute_root(), root);
             store.store_changes(&mut map, is_evicted);
-            prop_assert_eq!(store.0.len(), (2 * model.len()).saturating_sub(1));
+            prop_assert_eq!(store.count_nodes(), (2 * model.len()).saturating_sub(1));
+
+            let reads = Vec::from_iter(model.keys().copied().map(Step::Get));
+            run_steps(&reads, &mut MerkleMap::from_root(root), &mut model, &store).unwrap();
 
             let mut copy = MerkleMap::from_pruned(&pruned).unwrap();
             prop_assert_eq!(copy.compute_root(), previous_root);

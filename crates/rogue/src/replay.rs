@@ -40,7 +40,7 @@ pub(crate) struct Nodes(HashMap<Hash, StoredNode>);
 
 impl NodeSource for Nodes {
     fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
-        self.0.get(hash).copied()
+        self.0.get(hash).cloned()
     }
 }
 
@@ -62,7 +62,7 @@ impl ForkableState {
         for map in self.state.get_maps() {
             map.store_changes(usize::MAX, |hash, node| {
                 match node {
-                    Some(node) => self.nodes.0.insert(*hash, *node),
+                    Some(node) => self.nodes.0.insert(*hash, node),
                     None => self.nodes.0.remove(hash),
                 };
             });

@@ -4,11 +4,12 @@ mod random_epochs;
 
 use std::sync::Arc;
 
+use buttonwood_merkle::map::{PrunedNode, StoredNode};
 use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
 use buttonwood_protocol::{
     Action, Address, Amount, Certificate, ChainId, CheckpointInclusion, ClaimMode, EpochInput,
     EpochRecord, Height, NodeId, Operation, Output, Position, PrunedState, SignedOperation,
-    TokenOperation, TransferId, Witness,
+    TokenOperation, TransferId, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 pub use self::random_epochs::{FIRST_UPGRADED_SEED, build_row_command};
 use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
+use super::tables::{MAP_NODES, decode_value};
 use super::{ChainMachine, Command, Epoch};
 
 pub struct TestChain {
@@ -160,8 +162,19 @@ impl TestChain {
         archive.get_length() - archive.get_start()
     }
 
+    /// Has a row for each node of the Merkle maps, because their pages depend on when they were flushed.
     pub fn list_rows(&mut self) -> Vec<(Key, Value)> {
         self.machine.prepare_flush(&mut self.store);
-        self.store.scan(&[1], &[u8::MAX], usize::MAX)
+        let mut rows = self.store.scan(&[1], &[u8::MAX], usize::MAX);
+        let pages = Vec::from_iter(rows.extract_if(.., |(key, _)| key[0] == MAP_NODES.prefix));
+        let nodes =
+            pages.iter().flat_map(|(_, page)| decode_value::<StoredNode>(page).into_page().nodes);
+        rows.extend(
+            nodes
+                .filter(|node| !matches!(node, PrunedNode::Hash(_)))
+                .map(|node| (Key::from_vec(encode(&(MAP_NODES.prefix, node))), Value::new(&[]))),
+        );
+        rows.sort();
+        rows
     }
 }

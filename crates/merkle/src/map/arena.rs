@@ -6,8 +6,8 @@
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 
-use super::node::StoredNode;
-use crate::{Hash, append_hashes};
+use super::node::{BRANCH_TAG, LEAF_TAG};
+use crate::{Hash, HashInput, append_hashes};
 
 /// One more than an index into the arena.
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +34,8 @@ pub(super) struct Link {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Node {
     pub content: Content,
-    /// Whether the node source holds this node under its link's hash.
+    /// Whether the node source holds a page under its link's hash. Any other node is in the page of its
+    /// nearest such ancestor, if it has one.
     pub is_stored: bool,
     /// The last recording that has visited or created this node.
     pub recording_id: u64,
@@ -89,23 +90,19 @@ impl Content {
     }
 
     /// The children must have their hashes.
-    #[inline]
-    pub fn to_stored(self) -> StoredNode {
+    #[inline(always)]
+    fn write_hash_input(&self, input: &mut HashInput) {
         match self {
-            Self::Leaf { key, value } => StoredNode::Leaf { key, value },
-            Self::Branch { split, children: [left, right] } => {
-                StoredNode::Branch { split, children: [left.get_hash(), right.get_hash()] }
+            Self::Leaf { key, value } => {
+                input.append(&[LEAF_TAG]);
+                input.append(&key.to_le_bytes());
+                input.append(&value.to_le_bytes());
             }
-        }
-    }
-}
-
-impl From<StoredNode> for Content {
-    fn from(node: StoredNode) -> Self {
-        match node {
-            StoredNode::Leaf { key, value } => Self::Leaf { key, value },
-            StoredNode::Branch { split, children } => {
-                Self::Branch { split, children: children.map(Link::from_hash) }
+            Self::Branch { split, children: [left, right] } => {
+                input.append(&[BRANCH_TAG]);
+                input.append(&split.to_le_bytes());
+                input.append(&left.get_hash());
+                input.append(&right.get_hash());
             }
         }
     }
@@ -178,15 +175,20 @@ impl Arena {
         })
     }
 
-    /// Gives every link its hash, and returns that of the root. The changed nodes of one depth are
-    /// hashed as a batch, from the deepest up.
+    /// Gives every link its hash, and returns that of the root.
     pub fn hash_changes(&mut self) -> Option<Hash> {
-        let root = self.root?;
-        if root.hash.is_some() {
-            return root.hash;
+        self.root.is_some().then(|| self.hash_subtree(Location::Root))
+    }
+
+    /// Likewise from `location` down. The changed nodes of one depth are hashed as a batch, from the
+    /// deepest up.
+    pub fn hash_subtree(&mut self, location: Location) -> Hash {
+        let root = *self.get_link(location);
+        if let Some(hash) = root.hash {
+            return hash;
         }
         let get_id = |link: &Link| link.node.expect("a link without a hash has a node");
-        let (mut changed, mut levels) = (vec![(get_id(&root), Location::Root)], Vec::new());
+        let (mut changed, mut levels) = (vec![(get_id(&root), location)], Vec::new());
         let mut level = 0..changed.len();
         while !level.is_empty() {
             for index in level.clone() {
@@ -205,13 +207,13 @@ impl Arena {
         let mut hashes = Vec::new();
         for level in levels.into_iter().rev().map(|range| &changed[range]) {
             append_hashes(level, &mut hashes, |(id, _), input| {
-                self[*id].content.to_stored().write_hash_input(input);
+                self[*id].content.write_hash_input(input);
             });
             for ((_, location), hash) in level.iter().zip(hashes.drain(..)) {
                 self.get_link(*location).hash = Some(hash);
             }
         }
-        self.root?.hash
+        self.get_link(location).get_hash()
     }
 
     /// Copies a hashed trie from the root down. `select_node` gets a node and its state, and returns the

@@ -6,6 +6,7 @@
 
 mod arena;
 mod node;
+mod paging;
 mod pruned;
 mod recording;
 mod trie;
@@ -173,31 +174,24 @@ impl MerkleMap {
     }
 
     /// Passes each change since the last call to `write`, in the order in which to apply them: a
-    /// node to store under its hash, or `None` to delete that hash. Afterwards, a map that holds
-    /// more than `max_loaded_nodes` drops those that no recording has visited since the last call.
+    /// page to store under its hash, or `None` to delete that hash. Afterwards, a map that holds
+    /// more than `max_loaded_nodes` drops the pages that no recording has visited since the last call.
     pub fn store_changes(
         &mut self,
         max_loaded_nodes: usize,
-        mut write: impl FnMut(&Hash, Option<&StoredNode>),
+        mut write: impl FnMut(&Hash, Option<StoredNode>),
     ) {
         let Trie { arena, recording_id, recording, obsolete } = &mut self.trie;
         for hash in std::mem::take(obsolete) {
             write(&hash, None);
         }
         arena.hash_changes();
-        let mut stack = Vec::from_iter(arena.root);
-        while let Some(link) = stack.pop() {
-            if let Some(Node { content, is_stored, .. }) = link.node.map(|id| &mut arena[id])
-                && !std::mem::replace(is_stored, true)
-            {
-                write(&link.get_hash(), Some(&content.to_stored()));
-                stack.extend(content.get_children());
-            }
-        }
+        paging::store_pages(arena, |hash, page| write(hash, Some(StoredNode::Page(page))));
         // A recording would take a node that is loaded again for one that it has not visited.
         if recording.is_none() && arena.count_nodes() > max_loaded_nodes {
             let is_recent = |node: &Node| node.recording_id > self.stored_recording_id;
-            *arena = arena.copy_nodes((), |node, ()| is_recent(node).then_some([(); 2]));
+            let is_kept = |node: &Node| !node.is_stored || is_recent(node);
+            *arena = arena.copy_nodes((), |node, ()| is_kept(node).then_some([(); 2]));
         }
         self.stored_recording_id = *recording_id;
     }

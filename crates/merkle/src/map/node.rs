@@ -2,38 +2,42 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, HashInput, hash_parts};
+use super::{PrunedMap, PrunedNode};
+use crate::{Hash, hash_parts};
 
-const LEAF_TAG: u8 = 0x02;
-const BRANCH_TAG: u8 = 0x03;
+pub(super) const LEAF_TAG: u8 = 0x02;
+pub(super) const BRANCH_TAG: u8 = 0x03;
 const EMPTY_TAG: u8 = 0x04;
 
 pub fn compute_empty_root() -> Hash {
     hash_parts(&[&[EMPTY_TAG]])
 }
 
-/// One node, with each child given by its hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What a node source holds under a subtree's hash. Releases up to 0.3.0 stored single nodes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum StoredNode {
-    Leaf { key: u128, value: u128 },
-    Branch { split: u128, children: [Hash; 2] },
+    Leaf {
+        key: u128,
+        value: u128,
+    },
+    Branch {
+        split: u128,
+        children: [Hash; 2],
+    },
+    /// The top of the subtree. The source also holds each subtree that this has pruned.
+    Page(PrunedMap),
 }
 
 impl StoredNode {
-    #[inline(always)]
-    pub(super) fn write_hash_input(&self, input: &mut HashInput) {
-        match self {
-            Self::Leaf { key, value } => {
-                input.append(&[LEAF_TAG]);
-                input.append(&key.to_le_bytes());
-                input.append(&value.to_le_bytes());
+    pub fn into_page(self) -> PrunedMap {
+        let nodes = match self {
+            Self::Leaf { key, value } => vec![PrunedNode::Leaf { key, value }],
+            Self::Branch { split, children: [left, right] } => {
+                vec![PrunedNode::Branch { split }, PrunedNode::Hash(left), PrunedNode::Hash(right)]
             }
-            Self::Branch { split, children } => {
-                input.append(&[BRANCH_TAG]);
-                input.append(&split.to_le_bytes());
-                input.append(children.as_flattened());
-            }
-        }
+            Self::Page(page) => return page,
+        };
+        PrunedMap { nodes }
     }
 }
 

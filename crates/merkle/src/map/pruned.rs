@@ -54,12 +54,19 @@ impl PrunedMap {
 
     pub(super) fn build_trie(&self) -> Result<Arena, MapError> {
         let visited = self.nodes.iter().filter(|node| !matches!(node, PrunedNode::Hash(_)));
-        let (mut arena, mut nodes) = (Arena::with_capacity(visited.count()), self.nodes.iter());
+        let mut arena = Arena::with_capacity(visited.count());
         if !self.nodes.is_empty() {
-            arena.root = Some(build_subtree(&mut arena, &mut nodes, u128::BITS)?);
+            arena.root = Some(self.add_to_arena(&mut arena)?);
         }
+        Ok(arena)
+    }
+
+    /// Returns the link to the new nodes, which are not hashed.
+    pub(super) fn add_to_arena(&self, arena: &mut Arena) -> Result<Link, MapError> {
+        let mut nodes = self.nodes.iter();
+        let link = build_subtree(arena, &mut nodes, u128::BITS)?;
         match nodes.len() {
-            0 => Ok(arena),
+            0 => Ok(link),
             _ => Err(MapError::Malformed("nodes follow the end of the trie")),
         }
     }

@@ -1,7 +1,7 @@
 //! The trie algorithms of the Merkle map. Every access to a node's content goes through
 //! [`Trie::visit`], which is what defines a pruned copy.
 
-use super::arena::{Arena, Content, Link, Location, Node, NodeId};
+use super::arena::{Arena, Content, Link, Location, NodeId};
 use super::node::{get_suffix_mask, is_under_branch};
 use super::recording::Recording;
 use super::{MapError, NodeSource};
@@ -13,7 +13,7 @@ pub(super) struct Trie {
     pub arena: Arena,
     pub recording_id: u64,
     pub recording: Option<Recording>,
-    /// Stored nodes that are no longer part of the trie.
+    /// Stored pages that are no longer part of the trie.
     pub obsolete: Vec<Hash>,
 }
 
@@ -26,11 +26,12 @@ pub(super) enum Deletion {
 }
 
 impl Trie {
+    #[inline(always)]
     fn visit(&mut self, location: Location, source: &impl NodeSource) -> Result<NodeId, MapError> {
         let link = self.arena.get_link(location);
         let (slot, id) = match link.node {
             Some(id) => (link.recording_slot, id),
-            None => (link.recording_slot, self.load_node(location, source)?),
+            None => (link.recording_slot, self.load_page(location, source)?),
         };
         let node = &mut self.arena[id];
         if let Some(recording) = &mut self.recording
@@ -42,15 +43,22 @@ impl Trie {
         Ok(id)
     }
 
-    fn load_node(
+    #[cold]
+    fn load_page(
         &mut self,
         location: Location,
         source: &impl NodeSource,
     ) -> Result<NodeId, MapError> {
         let hash = self.arena.get_link(location).get_hash();
-        let content = source.load_node(&hash).ok_or(MapError::PrunedNode)?.into();
-        let id = self.arena.insert_node(Node { content, is_stored: true, recording_id: 0 });
-        self.arena.get_link(location).node = Some(id);
+        let page = source.load_node(&hash).ok_or(MapError::PrunedNode)?.into_page();
+        let id = page.add_to_arena(&mut self.arena)?.node.ok_or(MapError::PrunedNode)?;
+        let link = self.arena.get_link(location);
+        let unloaded = std::mem::replace(link, Link { hash: None, node: Some(id), ..*link });
+        if self.arena.hash_subtree(location) != hash {
+            *self.arena.get_link(location) = unloaded;
+            return Err(MapError::Malformed("a stored page has another hash than its key"));
+        }
+        self.arena[id].is_stored = true;
         Ok(id)
     }
 
