@@ -17,8 +17,21 @@ use super::tables::{self, BALANCES};
 
 type Key = (Address, TokenId);
 
-/// A wallet's shard is given by this many first bits of its address.
-const SHARD_BITS: u32 = 4;
+/// The first byte of each shard's last address. The widths spread over a factor of two, so the shards
+/// double their tables at different times, and no epoch waits for more than one.
+const LAST_ADDRESS_BYTES: [u8; 16] =
+    [10, 22, 34, 47, 60, 74, 89, 104, 120, 137, 154, 172, 191, 211, 232, 255];
+const SHARD_COUNT: usize = LAST_ADDRESS_BYTES.len();
+/// By an address's first byte.
+const SHARD_INDEXES: [u8; 256] = {
+    let (mut indexes, mut byte) = ([0; _], 1);
+    while byte < indexes.len() {
+        let previous = indexes[byte - 1];
+        indexes[byte] = previous + (byte > LAST_ADDRESS_BYTES[previous as usize] as usize) as u8;
+        byte += 1;
+    }
+    indexes
+};
 /// A scan takes about as long for this many rows as a look-up takes for one.
 const ROWS_PER_MISS: usize = 32;
 const ROW_COST: Duration = Duration::from_nanos(600);
@@ -30,7 +43,9 @@ const MAX_ENTRIES: usize = 12_000_000;
 
 /// Valid for one term. It includes the draft, whose failure to commit ends the term.
 pub struct BalanceCache {
-    shards: Box<[Shard; 1 << SHARD_BITS]>,
+    shards: Box<[Shard; SHARD_COUNT]>,
+    /// The shard that a full cache empties next.
+    next_evicted_index: usize,
     /// The store's values of some keys that are not loaded.
     prefetched: HashMap<Key, Amount>,
     miss_count: usize,
@@ -44,7 +59,7 @@ struct Shard {
 }
 
 fn get_shard_index((wallet, _): Key) -> usize {
-    usize::from(wallet.0[0] >> (u8::BITS - SHARD_BITS))
+    SHARD_INDEXES[usize::from(wallet.0[0])].into()
 }
 
 fn read_balance(store: &StoreView, key: Key) -> Amount {
@@ -54,7 +69,7 @@ fn read_balance(store: &StoreView, key: Key) -> Amount {
 impl Shard {
     fn new(index: usize) -> Self {
         let mut wallet = Address([0; _]);
-        wallet.0[0] = (index as u8) << (u8::BITS - SHARD_BITS);
+        wallet.0[0] = index.checked_sub(1).map_or(0, |previous| LAST_ADDRESS_BYTES[previous] + 1);
         let first_key = (wallet, TokenId { issuer: ChainId(0), index: 0 });
         Self { balances: HashMap::default(), first_unloaded_key: Some(first_key) }
     }
@@ -69,7 +84,7 @@ impl Shard {
 
     fn load_rows(&mut self, store: &StoreView, row_count: usize) {
         let Some(first) = self.first_unloaded_key else { return };
-        let last_address_byte = first.0.0[0] | u8::MAX >> SHARD_BITS;
+        let last_address_byte = LAST_ADDRESS_BYTES[get_shard_index(first)];
         let mut rows = tables::list_balances_from(store, first, last_address_byte, row_count + 1);
         self.first_unloaded_key = rows.drain(row_count.min(rows.len())..).next().map(|row| row.0);
         for (key, amount) in rows {
@@ -87,7 +102,7 @@ impl Default for BalanceCache {
 impl BalanceCache {
     fn new(limit: CacheLimit) -> Self {
         let shards = Box::new(std::array::from_fn(Shard::new));
-        Self { shards, prefetched: HashMap::default(), miss_count: 0, limit }
+        Self { shards, next_evicted_index: 0, prefetched: HashMap::default(), miss_count: 0, limit }
     }
 
     pub fn get_balance(&mut self, store: &StoreView, key: Key) -> Amount {
@@ -147,11 +162,27 @@ impl BalanceCache {
 
     fn count_due_rows(&self) -> usize {
         let room = (self.limit.get_entry_limit() / 2).saturating_sub(self.count_entries());
-        (self.miss_count * ROWS_PER_MISS).min(MAX_ROWS_PER_SHARD_LOAD << SHARD_BITS).min(room)
+        (self.miss_count * ROWS_PER_MISS).min(MAX_ROWS_PER_SHARD_LOAD * SHARD_COUNT).min(room)
     }
 
-    /// Loads further rows. A full cache keeps only the `unapplied` writes, which are those that `store`
-    /// lacks, oldest first.
+    fn evict_shards(&mut self, unapplied: impl IntoIterator<Item = (Key, Amount)>) {
+        let (entry_limit, mut is_evicted) = (self.limit.get_entry_limit(), [false; SHARD_COUNT]);
+        while self.count_entries() > entry_limit - entry_limit / SHARD_COUNT {
+            let index = self.next_evicted_index;
+            (self.next_evicted_index, is_evicted[index]) = ((index + 1) % SHARD_COUNT, true);
+            // Its memory is reused, unless the limit has fallen.
+            let mut balances = std::mem::take(&mut self.shards[index].balances);
+            balances.clear();
+            balances.shrink_to(2 * entry_limit / SHARD_COUNT);
+            self.shards[index] = Shard { balances, ..Shard::new(index) };
+        }
+        for (key, amount) in unapplied.into_iter().filter(|it| is_evicted[get_shard_index(it.0)]) {
+            self.shards[get_shard_index(key)].balances.insert(key, amount);
+        }
+    }
+
+    /// Loads further rows. A full cache first empties some shards, but for the `unapplied` writes, which are
+    /// those that `store` lacks, oldest first.
     pub fn load_rows(
         &mut self,
         store: &StoreView,
@@ -160,10 +191,7 @@ impl BalanceCache {
     ) {
         self.limit.update_limit(now);
         if self.count_entries() >= self.limit.get_entry_limit() {
-            *self = Self::new(self.limit);
-            for (key, amount) in unapplied {
-                self.shards[get_shard_index(key)].balances.insert(key, amount);
-            }
+            self.evict_shards(unapplied);
         }
         let (cost, row_count) = (self.estimate_load_cost(), self.count_due_rows());
         self.miss_count = 0;
@@ -176,7 +204,7 @@ impl BalanceCache {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, VecDeque};
 
     use buttonwood_protocol::{NetworkId, NodeId};
     use buttonwood_runtime::Host;
@@ -207,9 +235,10 @@ mod tests {
             }
             let limit = CacheLimit::new(max_entries, max_entries);
             let (mut cache, mut has_emptied) = (BalanceCache::new(limit), false);
-            for _ in 0..1_000 {
+            let mut unapplied = VecDeque::new();
+            for _ in 0..3_000 {
                 let entry_count = cache.count_entries();
-                cache.load_rows(&store.get_view(), [], Instant::now());
+                cache.load_rows(&store.get_view(), unapplied.clone(), Instant::now());
                 has_emptied |= cache.count_entries() < entry_count;
                 let key = draw_key(&mut random);
                 let amount = expected.entry(key).or_default();
@@ -221,9 +250,11 @@ mod tests {
                 assert_eq!(cache.get_balance(&store.get_view(), key), *amount);
                 *amount = Amount(random.random_range(0..3));
                 cache.set_balance(key, *amount);
-                match *amount {
-                    Amount::ZERO => BALANCES.delete(&mut store, &key),
-                    _ => BALANCES.put(&mut store, &key, amount),
+                unapplied.push_back((key, *amount));
+                match (unapplied.len() > 100).then(|| unapplied.pop_front()).flatten() {
+                    Some((key, Amount::ZERO)) => BALANCES.delete(&mut store, &key),
+                    Some((key, amount)) => BALANCES.put(&mut store, &key, &amount),
+                    None => {}
                 }
             }
             assert_eq!((cache.is_complete(), has_emptied), expected_states);

@@ -9,14 +9,31 @@ use itertools::{Either, Itertools};
 
 use crate::sorted_runs::SortedRuns;
 use crate::tables::KeyRange;
-use crate::{Direction, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value};
+use crate::{Direction, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value};
+
+/// Sorts as its bytes do. Most comparisons end with the first field, without a call of `memcmp`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct LayerKey {
+    /// The first bytes, and zeros after a shorter key.
+    prefix: [u64; 2],
+    bytes: Value,
+}
+
+impl LayerKey {
+    fn new(key: &[u8]) -> Self {
+        let (mut padded, length) = ([0; 16], key.len().min(16));
+        padded[..length].copy_from_slice(&key[..length]);
+        let prefix = u128::from_be_bytes(padded);
+        Self { prefix: [(prefix >> u64::BITS) as u64, prefix as u64], bytes: Value::new(key) }
+    }
+}
 
 /// `None` is a deletion.
-type Layer = BTreeMap<Key, Option<Value>>;
+type Layer = BTreeMap<LayerKey, Option<Value>>;
 type SharedLayer = Arc<BlockingDrop<Layer>>;
 
-/// The memory of one entry apart from its value's bytes, in a B-tree that is 2/3 full.
-const ENTRY_BYTES: usize = size_of::<(Key, Option<Value>)>() * 3 / 2;
+/// The memory of one entry apart from its key's and value's bytes, in a B-tree that is 2/3 full.
+const ENTRY_BYTES: usize = size_of::<(LayerKey, Option<Value>)>() * 3 / 2;
 
 /// Such a layer is freed in some microseconds. Every merge drops an empty one.
 const MAX_INLINE_DROP_ENTRIES: usize = 128;
@@ -88,9 +105,9 @@ impl TableWriter<'_> {
         assert!((1..=MAX_KEY_BYTES).contains(&length), "key length {length} is out of range");
         assert_eq!(key[0], self.prefix, "the key's first byte is not the writer's prefix");
         let get_bytes =
-            |value: &Option<Value>| ENTRY_BYTES + value.as_ref().map_or(0, |value| value.len());
+            |value: &Option<Value>| ENTRY_BYTES + length + value.as_ref().map_or(0, |it| it.len());
         *self.unflushed_bytes += get_bytes(&value);
-        if let Some(previous) = self.overlay.insert(Key::from_slice(key), value) {
+        if let Some(previous) = self.overlay.insert(key, value) {
             *self.unflushed_bytes -= get_bytes(&previous);
         }
     }
@@ -116,15 +133,15 @@ impl TableOverlay {
     }
 
     fn get(&self, key: &[u8]) -> Option<Option<Value>> {
-        self.layers
-            .iter()
-            .rev()
-            .find_map(|layer| layer.get(key).cloned())
-            .or_else(|| self.runs.get(key))
+        if self.layers.is_empty() {
+            return self.runs.get(key);
+        }
+        let key = LayerKey::new(key);
+        self.layers.iter().rev().find_map(|layer| layer.get(&key).cloned())
     }
 
     /// Returns the replaced entry, unless a clone has held it since it was written.
-    fn insert(&mut self, key: Key, value: Option<Value>) -> Option<Option<Value>> {
+    fn insert(&mut self, key: &[u8], value: Option<Value>) -> Option<Option<Value>> {
         assert!(self.runs.is_empty(), "a table that is written by batch was written by row");
         if self.layers.last().is_none_or(|layer| Arc::strong_count(layer) > 1) {
             // Each shared layer is over twice the next, so there are few, and copies are amortized.
@@ -133,7 +150,8 @@ impl TableOverlay {
             self.layers.push(Arc::new(BlockingDrop::unless_cheap(Layer::new(), is_small)));
         }
         self.merge_layers(|older, _| Arc::strong_count(older) == 1);
-        Arc::make_mut(self.layers.last_mut().expect("a layer was pushed")).insert(key, value)
+        let layer = Arc::make_mut(self.layers.last_mut().expect("a layer was pushed"));
+        layer.insert(LayerKey::new(key), value)
     }
 
     fn merge_layers(&mut self, is_mergeable: impl Fn(&SharedLayer, &SharedLayer) -> bool) {
@@ -151,9 +169,8 @@ impl TableOverlay {
         direction: Direction,
     ) -> impl Iterator<Item = (&'a [u8], Option<Value>)> {
         let layers = self.layers.iter().rev().map(move |layer| {
-            Either::Left(
-                layer.range::<[u8], _>(range).map(|(key, value)| (&key[..], value.clone())),
-            )
+            let entries = layer.range((range.0.map(LayerKey::new), range.1.map(LayerKey::new)));
+            Either::Left(entries.map(|(key, value)| (&key.bytes[..], value.clone())))
         });
         let runs = self.runs.select_range(range);
         let runs =
@@ -175,17 +192,20 @@ mod tests {
     use std::ops::Bound::Unbounded;
 
     use super::*;
+    use crate::Key;
     use crate::sorted_runs::RunEntry;
+
+    type Model = BTreeMap<Key, Option<Value>>;
 
     #[test]
     fn clones_keep_their_entries_and_the_layers_stay_few() {
         let (mut overlay, mut model, mut clones) =
-            (TableOverlay::default(), Layer::new(), Vec::new());
+            (TableOverlay::default(), Model::new(), Vec::new());
         for number in 0..2_000u32 {
             let key = Key::from_slice(&(number * 7 % 601).to_be_bytes());
             let value = (number % 5 > 0).then(|| Value::new(&number.to_be_bytes()));
             model.insert(key.clone(), value.clone());
-            overlay.insert(key, value);
+            overlay.insert(&key, value);
             clones.extend((number % 3 == 0).then(|| (overlay.clone(), model.clone())));
             assert!(overlay.layers.len() <= 11, "{} layers", overlay.layers.len());
         }
@@ -198,14 +218,23 @@ mod tests {
                 ));
             }
         }
-        overlay.insert(Key::from_slice(&[1]), None);
+        overlay.insert(&[1], None);
         assert_eq!(overlay.layers.len(), 1);
+    }
+
+    #[test]
+    fn layer_keys_sort_as_their_bytes() {
+        let keys = itertools::iproduct!(0..20, [0, 1, 255], [0, 1])
+            .map(|(length, last, fill)| [vec![fill; length], vec![last]].concat());
+        for (left, right) in itertools::iproduct!(keys.clone(), keys) {
+            assert_eq!(LayerKey::new(&left).cmp(&LayerKey::new(&right)), left.cmp(&right));
+        }
     }
 
     #[test]
     fn clones_keep_their_batches_and_the_runs_stay_few() {
         let (mut overlay, mut model, mut clones) =
-            (TableOverlay::default(), Layer::new(), Vec::new());
+            (TableOverlay::default(), Model::new(), Vec::new());
         // Many keys differ only in their length, or in their second half.
         let build_key = |number: u32| {
             let key = [[0; 15], [(number / 48) as u8; 15]].concat();
@@ -214,7 +243,7 @@ mod tests {
             )
         };
         for batch in 0..300u32 {
-            let rows = Layer::from_iter((0..batch * 13 % 41).map(|index| {
+            let rows = Model::from_iter((0..batch * 13 % 41).map(|index| {
                 let number = (batch * 31 + index * 17) % 601;
                 (build_key(number), (index % 5 > 0).then(|| Value::new(&batch.to_be_bytes())))
             }));
@@ -245,7 +274,7 @@ mod tests {
 
     #[test]
     fn clones_keep_their_entries_in_ranges_that_span_tables() {
-        let (mut overlay, mut model, mut clones) = (Overlay::default(), Layer::new(), Vec::new());
+        let (mut overlay, mut model, mut clones) = (Overlay::default(), Model::new(), Vec::new());
         for number in 0..60u8 {
             let key = Key::from_slice(&[[7, 0, 255, 3][usize::from(number % 4)], number % 7]);
             let value = (number % 5 > 0).then(|| Value::new(&[number]));
@@ -255,7 +284,7 @@ mod tests {
                     .open_table(3)
                     .open_runs()
                     .push_run(vec![RunEntry::from_row(&key, value.as_deref())]),
-                prefix => _ = overlay.open_table(prefix).insert(key, value),
+                prefix => _ = overlay.open_table(prefix).insert(&key, value),
             }
             clones.extend((number % 3 == 0).then(|| (overlay.clone(), model.clone())));
         }

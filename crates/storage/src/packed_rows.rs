@@ -18,6 +18,8 @@ pub fn pack_rows<const N: usize>(rows: impl IntoIterator<Item = [u64; N]>, bytes
 pub fn unpack_rows<const N: usize>(bytes: &mut &[u8]) -> impl Iterator<Item = [u64; N]> {
     let mut row = [0u64; N];
     std::iter::from_fn(move || {
+        // The reader would allocate its error.
+        bytes.first()?;
         for number in &mut row {
             *number = number.wrapping_add_signed(bytes.read_i64_varint().ok()?);
         }

@@ -27,7 +27,8 @@ use crate::{Store, StoreView, decode_value};
 
 const BUCKET_BITS: u32 = 10;
 const BATCH_POSTINGS: usize = 16 << BUCKET_BITS;
-/// A key with more postings than this in one batch has its own row.
+const LARGE_BATCH_SCALE: usize = 4;
+/// A key with more postings than this for each [`BATCH_POSTINGS`] of a batch has its own row.
 const MAX_SHARED_POSTINGS: usize = 32;
 const CHUNK_POSTINGS: usize = 256;
 const POSTING_BYTES: usize = 12;
@@ -55,6 +56,9 @@ pub enum PostingStorage {
     /// As release 0.1.0 did, so that the archive is the same whichever release applied an entry.
     Tables,
     TablesAndArchive,
+    /// Likewise, for an item that many others follow at once. A batch is then four times as large, and
+    /// so writes a quarter of the rows for each posting.
+    LargeBatches,
 }
 
 /// The key's tag and then the item, big-endian.
@@ -143,7 +147,8 @@ impl PostingIndex {
         keys: &[&[u8]],
     ) {
         let posting_count = self.full_chunk_count * CHUNK_POSTINGS + self.pending.len();
-        if posting_count + keys.len() > BATCH_POSTINGS {
+        let scale = if storage == PostingStorage::LargeBatches { LARGE_BATCH_SCALE } else { 1 };
+        if posting_count + keys.len() > scale * BATCH_POSTINGS {
             self.write_batch(store, storage);
         }
         let first_index = self.pending.len();
@@ -243,14 +248,14 @@ impl PostingIndex {
     fn write_batch(&mut self, store: &mut Store, storage: PostingStorage) {
         let postings = self.take_partial_batch(store);
         let last_item = postings.last().expect("the batch is full").get_item();
-        let postings = sort_by_tag(postings);
+        let (scale, postings) = (postings.len().div_ceil(BATCH_POSTINGS), sort_by_tag(postings));
         let mut row = Vec::new();
         for bucket in postings
             .chunk_by(|left, right| get_bucket(left.get_tag()) == get_bucket(right.get_tag()))
         {
             row.clear();
             for group in bucket.chunk_by(|left, right| left.get_tag() == right.get_tag()) {
-                if group.len() <= MAX_SHARED_POSTINGS {
+                if group.len() <= scale * MAX_SHARED_POSTINGS {
                     row.extend_from_slice(group);
                     continue;
                 }
@@ -258,7 +263,7 @@ impl PostingIndex {
                 row.push(Posting::new(tag, OWN_ROW_MARKER));
                 let own = match storage {
                     PostingStorage::Tables => OwnRow::Table(group.to_vec()),
-                    PostingStorage::TablesAndArchive => {
+                    PostingStorage::TablesAndArchive | PostingStorage::LargeBatches => {
                         OwnRow::Archived(append_own_record(store, group.to_vec()))
                     }
                 };
@@ -267,8 +272,8 @@ impl PostingIndex {
             let key = self.build_key(RowKind::Bucket, get_bucket(bucket[0].get_tag()), last_item);
             store.put(&key, &encode_postings(&row));
         }
-        if storage == PostingStorage::TablesAndArchive {
-            self.write_due_pages(store);
+        if storage != PostingStorage::Tables {
+            self.write_due_pages(store, scale as u32);
         }
     }
 

@@ -3,6 +3,7 @@
 //! A batch stays a sorted array, and arrays are merged sequentially. That avoids the cache misses of one
 //! B-tree insertion for each row. See `journal/chain/balance-runs.md`.
 
+use std::cmp::Ordering;
 use std::io::{self, Write};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub const MAX_RUN_KEY_BYTES: usize = 31;
 pub const MAX_RUN_VALUE_BYTES: usize = 16;
 /// The `value_length` of a deletion.
 const DELETION: u8 = u8::MAX;
+const MAX_INTERPOLATIONS: usize = 8;
 
 /// It owns no memory, so a merge only copies it, and dropping a run visits no entry.
 #[derive(Clone, Copy)]
@@ -102,9 +104,7 @@ impl SortedRuns {
     pub fn get(&self, key: &[u8]) -> Option<Option<Value>> {
         let key =
             (key.len() <= MAX_RUN_KEY_BYTES).then(|| RunEntry::from_row(key, None))?.get_sort_key();
-        self.runs.iter().rev().find_map(|run| {
-            Some(run[run.binary_search_by_key(&key, RunEntry::get_sort_key).ok()?].get_value())
-        })
+        self.runs.iter().rev().find_map(|run| Some(find_entry(run, key)?.get_value()))
     }
 
     /// Yields each run's entries in `range`, the newest run first.
@@ -125,6 +125,25 @@ impl SortedRuns {
     }
 }
 
+/// Keys that are hashes after their first byte are found by interpolation, with a third of the cache
+/// misses of a binary search. Any other keys cost a few probes more than one.
+fn find_entry(mut entries: &[RunEntry], key: (u128, u128)) -> Option<&RunEntry> {
+    let get_fraction = |(first_half, _): (u128, u128)| (first_half >> 88) as u32 as u64;
+    let (mut low, mut high) = (0, u64::from(u32::MAX));
+    for _ in 0..MAX_INTERPOLATIONS {
+        let offset = get_fraction(key).clamp(low, high) - low;
+        let index = (offset * entries.len() as u64 / (high - low + 1)) as usize;
+        let probed_key = entries.get(index)?.get_sort_key();
+        let fraction = get_fraction(probed_key).clamp(low, high);
+        match probed_key.cmp(&key) {
+            Ordering::Equal => return Some(&entries[index]),
+            Ordering::Less => (entries, low) = (&entries[index + 1..], fraction),
+            Ordering::Greater => (entries, high) = (&entries[..index], fraction),
+        }
+    }
+    Some(&entries[entries.binary_search_by_key(&key, RunEntry::get_sort_key).ok()?])
+}
+
 /// Where both have a key, `newer` wins.
 fn merge_runs(older: &[RunEntry], newer: &[RunEntry]) -> Vec<RunEntry> {
     let mut merged = Vec::with_capacity(older.len() + newer.len());
@@ -139,4 +158,30 @@ fn merge_runs(older: &[RunEntry], newer: &[RunEntry]) -> Vec<RunEntry> {
     merged.extend_from_slice(&older[older_index..]);
     merged.extend_from_slice(&newer[newer_index..]);
     merged
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_search_finds_exactly_the_entries_however_the_keys_are_distributed() {
+        let distributions: [fn(u64) -> u64; 4] = [
+            |number| xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()),
+            |number| number,
+            |number| number << (number % 53),
+            |number| u64::MAX - (number << 30),
+        ];
+        for (spread, count) in itertools::iproduct!(distributions, [0, 1, 2, 2_000]) {
+            let build_key = |number: u64| [&[3], &spread(number).to_be_bytes()[..]].concat();
+            let keys = BTreeSet::from_iter((0..count).map(|number| build_key(2 * number)));
+            let mut runs = SortedRuns::default();
+            runs.push_run(keys.iter().map(|key| RunEntry::from_row(key, Some(key))).collect());
+            for key in (0..2 * count + 3).map(build_key) {
+                assert_eq!(runs.get(&key), keys.get(&key).map(|key| Some(Value::new(key))));
+            }
+        }
+    }
 }

@@ -21,8 +21,8 @@ use crate::{
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreSettings {
-    /// The limit of the cache for table data, filters and indexes. Only reads fill it, and each
-    /// flush of a small store empties it.
+    /// The least limit of the cache for table data, filters and indexes. Large tables raise it. Only
+    /// reads fill it, and each flush of a small store empties it.
     pub block_cache_bytes: u64,
     /// Part of the format, so only a test may change it.
     pub archive_segment_bytes: u64,

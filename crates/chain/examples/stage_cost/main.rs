@@ -169,7 +169,8 @@ fn main() {
         workload.sign_withdrawals(&network, signed_tick_count, &mut allocations).into_iter();
     let genesis = ChainGenesis { allocations, ..network.chain_geneses[0].clone() };
     let paths = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [mut leader, follower] = paths.each_ref().map(|it| open_state(&genesis, &network.registry, it));
+    let [mut leader, follower] =
+        paths.each_ref().map(|it| open_state(&genesis, &network.registry, it));
     drop(genesis);
 
     let runner = StageRunner::new(Arc::new(network.registry.clone()), &mut leader);
@@ -193,7 +194,8 @@ fn main() {
         while benchmark.runner.has_verified_jobs() {
             let Benchmark { network, runner, leader, times, .. } = &mut benchmark;
             times.measure_stage("capture a view", || runner.capture_view(leader, now));
-            if times.measure_stage("execute", || runner.execute_jobs(network.genesis.time_ms, now)) {
+            if times.measure_stage("execute", || runner.execute_jobs(network.genesis.time_ms, now))
+            {
                 benchmark.run_epoch(now);
             }
         }

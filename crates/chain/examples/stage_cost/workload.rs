@@ -132,7 +132,8 @@ impl Workload {
     fn seal_source_epoch(&mut self, source: u32, count: u32) -> (Vec<Exit>, MerkleLog) {
         let mut outputs = Vec::from_iter((0..count).map(|_| self.draw_output(0)));
         outputs.sort_by_key(|output| output.claim_mode);
-        let (random, (header, range_start)) = (&mut self.random, &mut self.sources[source as usize]);
+        let (random, (header, range_start)) =
+            (&mut self.random, &mut self.sources[source as usize]);
         let first_position = header.get_next_position();
         let exits = Vec::from_iter((first_position.0..).zip(outputs).map(|(position, output)| {
             let (sender, transfer_id) = (Address(random.random()), TransferId(random.random()));

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::{
-    CheckpointCache, CheckpointInclusion, ClaimBundle, ClaimMode, Height, Registry, SignedOperation,
-    WalletVerifier,
+    CheckpointCache, CheckpointInclusion, ClaimBundle, ClaimMode, Height, Registry,
+    SignedOperation, WalletVerifier,
 };
 use buttonwood_runtime::LocalTime;
 use bytes::Bytes;
@@ -65,7 +65,9 @@ impl StageRunner {
             Job::Claims(ClaimJob { bundle, origin })
         }));
         if !operations.is_empty() {
-            jobs.push(Job::Operations(OperationJob::new(ClientId(0), operations, Instant::now()).0));
+            jobs.push(Job::Operations(
+                OperationJob::new(ClientId(0), operations, Instant::now()).0,
+            ));
         }
         let (checkpoint_cache, retirement_cache, wallet_verifier) = &self.caches;
         let verifier = Verifier {

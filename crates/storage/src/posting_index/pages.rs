@@ -51,10 +51,12 @@ struct PagingProgress {
 impl BucketContents {
     /// Appends the record of these contents, which are not empty and end at or below `last_item`.
     pub fn append_record(mut self, store: &mut Store, last_item: u64) -> ArchivedPostings {
-        self.postings.sort_unstable_by_key(|posting| (posting.get_item(), posting.get_tag()));
+        self.postings
+            .sort_unstable_by_key(|it| u128::from(it.get_item()) << 32 | u128::from(it.get_tag()));
         let first_items = self.own_records.iter().map(|(_, own)| own.first_item);
         let first_item = first_items.chain(self.postings.first().map(|it| it.get_item())).min();
         let mut bytes = encode(&self.own_records);
+        bytes.reserve(size_of_val(&self.postings[..]));
         let rows = self.postings.iter().map(|posting| {
             let item = posting.get_item();
             [item >> LOW_ITEM_BITS, item % (1 << LOW_ITEM_BITS), posting.get_tag().into()]
@@ -96,16 +98,16 @@ fn decode_bucket(key: &[u8]) -> u32 {
 }
 
 impl PostingIndex {
-    /// Counts a batch that was just written, and writes the pages that are due.
-    pub(super) fn write_due_pages(&self, store: &mut Store) {
+    /// Counts a batch that was just written as `scale` batches, and writes the pages that are due.
+    pub(super) fn write_due_pages(&self, store: &mut Store, scale: u32) {
         let key = self.build_key(RowKind::Progress, 0, 0);
         let mut progress: PagingProgress =
             store.get(&key).map(|value| decode_value(&value)).unwrap_or_default();
-        progress.batch_count += 1;
+        progress.batch_count += u64::from(scale);
         let page_batches =
             (progress.batch_count / HISTORY_DIVISOR).clamp(MIN_PAGE_BATCHES, MAX_PAGE_BATCHES);
-        let end_bucket =
-            (progress.next_bucket + (1 << BUCKET_BITS) / page_batches as u32).min(1 << BUCKET_BITS);
+        let bucket_count = scale * ((1 << BUCKET_BITS) / page_batches as u32);
+        let end_bucket = (progress.next_bucket + bucket_count).min(1 << BUCKET_BITS);
         // One scan for all buckets, because starting one costs as much as reading 100 rows.
         let [start, end] =
             [progress.next_bucket, end_bucket].map(|it| self.build_key(RowKind::Bucket, it, 0));

@@ -14,9 +14,10 @@ use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
 };
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::lsm_view::LsmView;
+use super::lsm_view::{LsmView, TableReaders};
 use super::{Batch, TableView, Tables};
 use crate::StoreSettings;
 use crate::error::{IoContext, Result, StorageError};
@@ -35,6 +36,7 @@ pub(super) struct LsmTables {
     path: Arc<PathBuf>,
     table_target_bytes: u64,
     l0_threshold: u8,
+    readers: Mutex<TableReaders>,
 }
 
 pub(super) fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
@@ -124,6 +126,7 @@ impl LsmTables {
             path: Arc::new(path.to_owned()),
             table_target_bytes: TABLE_TARGET_BYTES,
             l0_threshold: select_l0_threshold(path),
+            readers: Mutex::default(),
         })
     }
 
@@ -168,7 +171,7 @@ impl Tables for LsmTables {
     }
 
     fn get_view(&self) -> Arc<dyn TableView> {
-        Arc::new(LsmView::new(&self.tree, self.path.clone()))
+        Arc::new(LsmView::new(&self.tree, self.path.clone(), &mut self.readers.lock()))
     }
 
     fn verify_manifest(&self, file_system: &dyn FileSystem) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Reads the tables of one `lsm-tree` version directly. The tree's own read methods take a lock
 //! that a commit holds across five fsyncs, which would stall the replica's event loop.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,10 +17,18 @@ use super::{EntryIterator, KeyRange, TableFile, TableView};
 use crate::error::Result;
 use crate::{Direction, Value};
 
-/// A view of up to this many tables has a block cache of its own, which is freed with it. The
-/// tree's cache evicts only when it is full, so a quiet store would fill it with blocks of deleted
-/// tables. A larger store uses the tree's cache, because each table has to be opened again.
+/// A view of up to this many tables has a block cache of its own, which is freed with it. A
+/// cache evicts only when it is full, so a quiet store would fill it with blocks of deleted
+/// tables. The views of a larger store share a cache, because each table has to be opened again.
 const MAX_REOPENED_TABLES: usize = 16;
+/// Filters and indexes are about a twentieth of a table of balances. A look-up that finds neither in
+/// the cache reads three blocks instead of one, and one more for each run above its key.
+const TABLE_BYTES_PER_CACHED_BYTE: u64 = 12;
+const MAX_CACHE_BYTES: u64 = 256 << 20;
+
+/// The block cache of the latest view, and by their ids the tables that were opened with it.
+#[derive(Default)]
+pub(super) struct TableReaders(Option<(Arc<Cache>, BTreeMap<u64, Table>)>);
 
 struct ViewTable {
     reader: Table,
@@ -54,20 +63,27 @@ fn find_table_index(run: &[ViewTable], key: &[u8]) -> usize {
 }
 
 impl LsmView {
-    pub fn new(tree: &AnyTree, path: Arc<PathBuf>) -> Self {
+    pub fn new(tree: &AnyTree, path: Arc<PathBuf>, readers: &mut TableReaders) -> Self {
         let version = tree.current_version();
-        let cache = (version.table_count() <= MAX_REOPENED_TABLES)
-            .then(|| Arc::new(Cache::with_capacity_bytes(tree.tree_config().cache.capacity())));
-        let open_table = |table: &Table| {
+        let table_bytes: u64 = version.iter_tables().map(|table| table.metadata.file_size).sum();
+        let cache_bytes = (table_bytes / TABLE_BYTES_PER_CACHED_BYTE).next_power_of_two();
+        let cache_bytes = cache_bytes.min(MAX_CACHE_BYTES).max(tree.tree_config().cache.capacity());
+        let is_shared = version.table_count() > MAX_REOPENED_TABLES;
+        let previous = readers.0.take().filter(|it| is_shared && it.0.capacity() >= cache_bytes);
+        let (cache, previous_readers) = previous.unwrap_or_else(|| {
+            (Arc::new(Cache::with_capacity_bytes(cache_bytes)), BTreeMap::new())
+        });
+        let mut opened = BTreeMap::new();
+        let mut open_table = |table: &Table| {
+            let reader = previous_readers.get(&table.id()).cloned();
+            let reader = reader.or_else(|| reopen_table(tree, table, &cache).ok());
+            opened.extend(reader.clone().map(|reader| (table.id(), reader)));
             // After a failure the original is read, and that read reports a lasting error.
-            let reopened = cache.as_ref().and_then(|cache| reopen_table(tree, table, cache).ok());
-            ViewTable {
-                reader: reopened.unwrap_or_else(|| table.clone()),
-                _original: table.clone(),
-            }
+            ViewTable { reader: reader.unwrap_or_else(|| table.clone()), _original: table.clone() }
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        let runs = runs.map(|run| run.iter().map(open_table).collect()).collect();
+        let runs = runs.map(|run| run.iter().map(&mut open_table).collect()).collect();
+        readers.0 = is_shared.then_some((cache, opened));
         Self { runs: Arc::new(BlockingDrop::new(runs)), path }
     }
 }

@@ -184,6 +184,23 @@ fn select_skewed_key(item: u64) -> [u8; 4] {
 
 #[test]
 fn archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations() {
+    let table_bytes = check_searches_across_truncations(|item| select_storage(item / 5));
+    // All postings would take 6 MB. The rows of 8 batches take 1.7 MB.
+    assert!(table_bytes < 1_300_000, "the tables hold {table_bytes} bytes");
+}
+
+#[test]
+fn large_batches_among_others_keep_the_tables_bounded_and_searches_exact() {
+    // Some large batches are full, and an item of a small epoch ends others.
+    let table_bytes = check_searches_across_truncations(|item| match item % 110_000 {
+        ..3_000 => PostingStorage::TablesAndArchive,
+        _ => PostingStorage::LargeBatches,
+    });
+    assert!(table_bytes < 1_700_000, "the tables hold {table_bytes} bytes");
+}
+
+/// Returns the bytes that the tables hold at the end.
+fn check_searches_across_truncations(select_storage: fn(u64) -> PostingStorage) -> usize {
     let directory = tempfile::tempdir().unwrap();
     let mut store = open_native_store(directory.path());
     let (mut index, mut keys) = (PostingIndex::load(&store, PREFIX), Vec::new());
@@ -193,8 +210,7 @@ fn archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations(
     {
         for item in keys.len() as u64..end {
             keys.push(select_skewed_key(item + offset));
-            let storage = select_storage(item / 5);
-            index.add_item(&mut store, storage, item, &[&keys[item as usize]]);
+            index.add_item(&mut store, select_storage(item), item, &[&keys[item as usize]]);
         }
         index.truncate_items(&mut store, first_removed);
         keys.truncate(first_removed as usize);
@@ -223,9 +239,7 @@ fn archived_pages_keep_the_tables_bounded_and_searches_exact_across_truncations(
         }
     }
     let rows = store.scan(&[PREFIX], &[PREFIX + 1], usize::MAX);
-    let table_bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-    // All postings would take 6 MB. The rows of 8 batches take 1.7 MB.
-    assert!(table_bytes < 1_300_000, "the tables hold {table_bytes} bytes");
+    rows.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
 #[test]
