@@ -24,13 +24,20 @@ pub(super) fn derive_name_key(name: &PayoutName) -> RecordKey {
     RecordKey(derive_id("name-key", name.as_str()))
 }
 
+pub(super) fn refuse_unknown_record() -> ApiError {
+    let message = "a later release, or another program, has written this payout's record";
+    ApiError::new(ErrorCode::UpgradeRequired, message)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct NameRecord {
     pub digest: Hash,
     /// Of the payments without their references.
     pub base_digest: Hash,
     pub invoice_hash: Option<Hash>,
-    /// The most rows in one operation. It is 0 until the payout has its position, and then only shrinks.
+    /// Among the wallet's payouts on records with this `base_digest`, from 1. It is 0 until it is taken.
+    pub position: u32,
+    /// The most rows in one operation. It is set with the position, and then only shrinks.
     pub part_rows: u8,
     pub is_resized: bool,
     /// No row has been signed with a later `valid_until_ms`.
@@ -40,14 +47,11 @@ pub(super) struct NameRecord {
 impl NameRecord {
     pub fn parse_record(record: &WalletRecord) -> Result<Self, ApiError> {
         let parsed = decode::<Self>(&record.value).ok().filter(|it| it.to_record() == *record);
-        parsed.ok_or_else(|| {
-            let message = "a later release, or another program, has written this payout's record";
-            ApiError::new(ErrorCode::UpgradeRequired, message)
-        })
+        parsed.ok_or_else(refuse_unknown_record)
     }
 
     pub fn has_position(&self) -> bool {
-        self.part_rows > 0
+        self.position > 0
     }
 
     pub fn derive_run_id(&self) -> RecordRunId {
@@ -60,7 +64,7 @@ impl NameRecord {
 
     /// Returns the record with which its payout started.
     pub fn to_initial(self) -> Self {
-        Self { part_rows: 0, is_resized: false, expiry_ms: 0, ..self }
+        Self { position: 0, part_rows: 0, is_resized: false, expiry_ms: 0, ..self }
     }
 }
 

@@ -1,15 +1,19 @@
 //! Starts a payout on records: takes its name, and then its position among the payouts of its rows.
 //!
+//! The payouts whose rows are equal but for their references form one list. Two of them have the *same
+//! rows* if their references are equal too, or if one has none: that may be one file, run with and
+//! without its reference column.
+//!
 //! The two operations have the transfer ids of the first name guard and the first digest guard of a
 //! payout on markers. So of two such payouts with one name or the same payments, only one starts.
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, RecordChange, RecordKey, RecordRunId, TokenId, TransferId, WalletRecord,
+    Action, RecordChange, RecordKey, RecordRunId, TokenId, TransferId, WalletRecord, decode, encode,
 };
 
 use super::guards::GuardState;
-use super::name_record::{NameRecord, derive_id, derive_name_key};
+use super::name_record::{NameRecord, derive_id, derive_name_key, refuse_unknown_record};
 use super::plan::{Guard, MAX_BATCH_ROWS};
 use super::{Payout, PayoutError, PayoutName};
 
@@ -20,6 +24,7 @@ const MAX_START_STEPS: usize = 8;
 #[derive(PartialEq)]
 pub(super) struct PositionPlan {
     record: Option<NameRecord>,
+    position: u32,
     /// Give a predecessor on markers its position. They execute first, one list after another.
     guard_lists: Vec<Vec<Guard>>,
     transfer_id: TransferId,
@@ -29,6 +34,11 @@ pub(super) struct PositionPlan {
 
 fn build_label(run_id: [u8; 16]) -> WalletRecord {
     WalletRecord { run_id: RecordRunId(run_id), value: Vec::new() }
+}
+
+/// Returns the position that a record of the latest payout holds, or 0 without one.
+fn parse_position(latest: Option<&WalletRecord>) -> Result<u32, ApiError> {
+    latest.map_or(Ok(0), |record| decode(&record.value).map_err(|_| refuse_unknown_record()))
 }
 
 impl Payout {
@@ -72,13 +82,17 @@ impl Payout {
         let id_key = RecordKey(derive_id("guard-id-key", guard_id));
         let predecessor_key = derive_name_key(predecessor.unwrap_or(&plan.name));
         let base_key = RecordKey(derive_id("latest-name-key", plan.base_digest));
-        let keys = [derive_name_key(&plan.name), latest_key, id_key, predecessor_key, base_key];
-        let [record, latest, id_owner, predecessor_record, base_latest] =
+        let last_key = RecordKey(derive_id("last-position-key", plan.base_digest));
+        let name_key = derive_name_key(&plan.name);
+        let keys = [name_key, latest_key, id_key, predecessor_key, base_key, last_key];
+        let [record, latest, id_owner, predecessor_record, base_latest, last] =
             self.fetch_records(keys).await?;
         let record =
             self.check_name_record(record.as_ref().map(NameRecord::parse_record).transpose()?)?;
+        let last_position = parse_position(last.as_ref())?;
         let mut position = PositionPlan {
             record,
+            position: last_position.checked_add(1).ok_or_else(refuse_unknown_record)?,
             guard_lists: Vec::new(),
             transfer_id: guard_id,
             changes: Vec::new(),
@@ -86,16 +100,19 @@ impl Payout {
         if record.is_some_and(|record| record.has_position()) {
             return Ok(position);
         }
+        let mut predecessor_position = 0;
         if let Some(name) = predecessor {
-            position.guard_lists = self.check_record_predecessor(name, predecessor_record).await?;
+            (predecessor_position, position.guard_lists) =
+                self.check_record_predecessor(name, predecessor_record).await?;
         }
-        let build_name_label = |name: &PayoutName| build_label(derive_name_key(name).0);
-        // Rows with and without references may be one file, run with and without its column.
-        let has_variant = base_latest.is_some() || id_owner.is_some() && !plan.has_references();
-        if latest.is_some() && latest != predecessor.map(build_name_label)
-            || predecessor.is_none() && has_variant
-            || is_id_used && id_owner.is_none()
-        {
+        let same_rows_position = match plan.has_references() {
+            true => parse_position(latest.as_ref())?.max(parse_position(base_latest.as_ref())?),
+            false => last_position,
+        };
+        // New references may also follow a later payout with other ones, as each month's file does.
+        let follows_latest = predecessor_position == same_rows_position
+            || predecessor_position > same_rows_position && latest.is_none();
+        if !follows_latest || is_id_used && id_owner.is_none() {
             return Err(PayoutError::RepeatedRows);
         }
         if self.may_have_markers() {
@@ -106,31 +123,31 @@ impl Payout {
             position.transfer_id =
                 TransferId(derive_id("position-id", (plan.name.as_str(), guard_id)));
         }
+        let label = WalletRecord { value: encode(&position.position), ..build_label(name_key.0) };
         position.changes = vec![
-            RecordChange {
-                key: latest_key,
-                expected: latest,
-                record: build_name_label(&plan.name),
-            },
+            // Every start in the list changes this record, so it guards all that was read above.
+            RecordChange { key: last_key, expected: last, record: label.clone() },
+            RecordChange { key: latest_key, expected: latest, record: label },
             RecordChange { key: id_key, expected: id_owner, record: build_label([0; 16]) },
         ];
         Ok(position)
     }
 
-    /// Returns the guards that the payout `name` still needs if it is on markers.
+    /// Returns the position of the payout `name`. If it is on markers, that is 0, and it may still need
+    /// the returned guards.
     async fn check_record_predecessor(
         &self,
         name: &PayoutName,
         record: Option<WalletRecord>,
-    ) -> Result<Vec<Vec<Guard>>, PayoutError> {
+    ) -> Result<(u32, Vec<Vec<Guard>>), PayoutError> {
         let cause = match record.as_ref().map(NameRecord::parse_record).transpose()? {
             _ if *name == self.plan.name => PayoutError::SELF_REPEAT,
             None if self.may_have_markers() => {
-                return Box::pin(self.remove_references().check_predecessor(name)).await;
+                return Ok((0, Box::pin(self.remove_references().check_predecessor(name)).await?));
             }
             Some(record) if record.base_digest == self.plan.base_digest => {
                 if record.has_position() {
-                    return Ok(Vec::new());
+                    return Ok((record.position, Vec::new()));
                 }
                 PayoutError::UNPAID_PREDECESSOR
             }
@@ -182,6 +199,7 @@ impl Payout {
             digest: plan.digest,
             base_digest: plan.base_digest,
             invoice_hash: self.invoice_hash,
+            position: 0,
             part_rows: 0,
             is_resized: false,
             expiry_ms: 0,
@@ -215,7 +233,8 @@ impl Payout {
                 return Err(ApiError::new(ErrorCode::TransferIdConflict, guards[0].0));
             }
         }
-        let next = NameRecord { part_rows: part_rows.min(MAX_BATCH_ROWS) as u8, ..record };
+        let part_rows = part_rows.min(MAX_BATCH_ROWS) as u8;
+        let next = NameRecord { position: position.position, part_rows, ..record };
         let mut changes = position.changes.clone();
         changes.push(self.build_name_change(Some(record), next));
         let action = Action::SetRecords { held_token: self.plan.payments[0].token, changes };

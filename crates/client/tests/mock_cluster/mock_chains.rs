@@ -1,6 +1,6 @@
 //! Chains in memory that certify a real epoch for each call. They check no wallet's signature.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use buttonwood_client::messages::batch_receipts::ProvenItems;
@@ -121,11 +121,18 @@ impl MockChains {
         operations: Vec<SignedOperation>,
     ) -> ChainReply {
         let get_key = |signed: &SignedOperation| (chain, signed.operation.transfer_id);
+        let mut changed_keys = BTreeSet::new();
         let accepted = operations.iter().filter(|signed| {
             let outputs = signed.operation.get_outputs();
             !self.receipts.contains_key(&get_key(signed))
                 && self.meets_preconditions(&signed.operation)
                 && outputs.first().is_none_or(|output| output.amount != OVERDRAFT)
+                && signed
+                    .operation
+                    .action
+                    .get_record_changes()
+                    .iter()
+                    .all(|it| changed_keys.insert(it.key))
         });
         let accepted = Vec::from_iter(accepted.cloned());
         if !accepted.is_empty() {
@@ -144,7 +151,6 @@ impl MockChains {
         ChainReply::SubmitOperations(operations.iter().map(find_result).collect())
     }
 
-    /// No call of a test holds two changes of one record.
     fn meets_preconditions(&self, operation: &Operation) -> bool {
         let has_run_id = |guard: &RecordGuard| {
             self.records.get(&guard.key).is_some_and(|record| record.run_id == guard.run_id)

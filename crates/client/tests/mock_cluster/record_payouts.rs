@@ -291,3 +291,63 @@ async fn rows_with_and_without_references_are_paid_again_only_as_a_repeat() {
         assert_eq!(list_paid_amounts(&server).len(), 6);
     }
 }
+
+const REFERENCE_PREFIXES: [&str; 3] = ["", "A-", "B-"];
+
+/// Returns whether two files may be one, whose reference column was added or ignored.
+fn are_same_rows(left_prefix: &str, right_prefix: &str) -> bool {
+    left_prefix == right_prefix || left_prefix.is_empty() || right_prefix.is_empty()
+}
+
+/// Pays three months, each of which repeats the latest with its rows. After each, every command that
+/// has paid is run again under a new name, as it is and with its reference column added or ignored.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_command_pays_again_under_a_new_name_with_its_references_added_or_ignored() {
+    let run_case = async |prefixes: [&str; 3], starts_on_markers: bool| {
+        let version = if starts_on_markers { ProtocolVersion::V1 } else { ProtocolVersion::V2 };
+        let server = MockServer::start_with_version(version).await;
+        let (names, mut commands) = (["jan", "feb", "mar"], Vec::new());
+        for (index, prefix) in prefixes.into_iter().enumerate() {
+            let latest = prefixes[..index].iter().rposition(|it| are_same_rows(it, prefix));
+            let repeat_of = latest.map_or("", |index| names[index]);
+            let client = server.connect().await;
+            pay(build_referenced(&client, names[index], repeat_of, prefix)).await.unwrap();
+            if starts_on_markers && index == 0 {
+                upgrade_chains(&server);
+            }
+            commands.push((repeat_of, prefix));
+            for &(repeat_of, prefix) in &commands {
+                for variant in REFERENCE_PREFIXES.iter().filter(|it| are_same_rows(it, prefix)) {
+                    let result = pay(build_referenced(&client, "typo", repeat_of, variant)).await;
+                    assert!(
+                        matches!(result, Err(PayoutError::RepeatedRows)),
+                        "{prefixes:?}: {variant:?} after {repeat_of:?} gave {result:?}"
+                    );
+                }
+            }
+            assert_eq!(list_paid_amounts(&server).len(), 3 * (index + 1));
+        }
+    };
+    for number in 0..27 {
+        let prefixes = [1, 3, 9].map(|divisor| REFERENCE_PREFIXES[number / divisor % 3]);
+        run_case(prefixes, false).await;
+        if prefixes[0].is_empty() {
+            run_case(prefixes, true).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_of_two_concurrent_repeats_pays_unless_their_references_differ() {
+    for (prefixes, expected_count) in [(["", "B-"], 1), (["B-", ""], 1), (["B-", "C-"], 2)] {
+        let server = start_upgraded(100).await;
+        let client = server.connect().await;
+        pay_name(&server, "jan").await.unwrap();
+        let payouts = [("feb", prefixes[0]), ("fbe", prefixes[1])]
+            .map(|(name, prefix)| build_referenced(&client, name, "jan", prefix));
+        let results = futures::future::join_all(payouts.map(pay)).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert!(errors.iter().all(|it| matches!(it, PayoutError::RepeatedRows)), "{errors:?}");
+        assert_eq!(list_paid_amounts(&server).len(), 3 + 3 * expected_count, "{prefixes:?}");
+    }
+}
