@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use buttonwood_client::{ErrorCode, GetClaimProof, RetryPolicy};
-use buttonwood_deployment::object_store::{S3Location, S3Store, read_credential_file};
+use buttonwood_deployment::object_store::{S3Location, S3Store, open_object_store};
 use buttonwood_deployment::{LoopbackPorts, ObjectStoreSpec, PortRange};
 use buttonwood_protocol::{ChainId, GroupId, OperationReceipt, list_replicas};
 use buttonwood_replication::get_replica_status;
@@ -18,6 +18,18 @@ use super::{Payments, get_replica};
 use crate::harness::{Network, TIMEOUT, wait_until};
 
 const START_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/start-object-store");
+const ADMINISTRATOR_SECRET: &str = "administrator-secret";
+/// One role, with the permissions that the documents give a chain.
+const IAM_CONFIG: &str = r#"{
+  "sts": {"tokenDuration": "1h", "maxSessionLength": "12h", "issuer": "test",
+    "signingKey": "dGVzdC1zaWduaW5nLWtleS0zMi1jaGFyYWN0ZXJzLWxvbmc="},
+  "policy": {"defaultEffect": "Deny"},
+  "policies": [{"name": "chain-0", "document": {"Version": "2012-10-17", "Statement": [{"Effect": "Allow",
+    "Action": ["s3:GetObject", "s3:PutObject"], "Resource": ["arn:aws:s3:::history/network/chain-0/*"]}]}}],
+  "roles": [{"roleName": "chain-0", "roleArn": "arn:aws:iam::role/chain-0", "attachedPolicies": ["chain-0"],
+    "trustPolicy": {"Version": "2012-10-17",
+      "Statement": [{"Effect": "Allow", "Principal": "*", "Action": ["sts:AssumeRole"]}]}}]
+}"#;
 
 pub(super) struct SeaweedFs {
     process: Option<Child>,
@@ -29,9 +41,12 @@ pub(super) struct SeaweedFs {
 
 impl SeaweedFs {
     pub fn start() -> Self {
+        Self::start_in(tempfile::tempdir().unwrap())
+    }
+
+    fn start_in(directory: TempDir) -> Self {
         let mut ports = LoopbackPorts::new(PortRange::Temporary);
         let addresses = (0..8).map(|_| ports.allocate_address().unwrap()).collect();
-        let directory = tempfile::tempdir().unwrap();
         let mut server = Self { process: None, addresses, directory, _ports: ports };
         server.start_process();
         server
@@ -47,6 +62,7 @@ impl SeaweedFs {
         let ports = self.addresses.iter().map(|address| address.rsplit_once(':').unwrap().1);
         let mut command = Command::new(START_SCRIPT);
         command.arg(self.directory.path()).args(["2", "127.0.0.1"]).args(ports);
+        command.env("ADMINISTRATOR_SECRET", ADMINISTRATOR_SECRET);
         let process =
             self.process.insert(command.stderr(File::create(&log_path).unwrap()).spawn().unwrap());
         wait_until("SeaweedFS accepts requests", || {
@@ -75,7 +91,51 @@ impl SeaweedFs {
             prefix: format!("network/{prefix_group}"),
         };
         let path = self.get_path(&format!("credentials/{credential_group}.toml"));
-        S3Store::new(location, read_credential_file(&path).unwrap())
+        open_object_store(location, &path).unwrap()
+    }
+
+    /// Returns the response to the administrator's request to the API of `service`, with its headers.
+    fn call_as_administrator(&self, service: &str, path: &str, options: &[&str]) -> String {
+        let mut command = Command::new("curl");
+        command.args(["--silent", "--include", "--noproxy", "*", "--aws-sigv4"]);
+        command.arg(format!("aws:amz:us-east-1:{service}")).arg("--user");
+        command.arg(format!("administrator:{ADMINISTRATOR_SECRET}")).args(options);
+        if service == "s3" {
+            command.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
+        }
+        let output = command.arg(format!("http://{}/{path}", self.addresses[0])).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Retains each later object for a day, in the mode that not even the administrator can override.
+    pub fn enable_object_lock(&self) {
+        let versioning =
+            "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        let lock = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
+                    <DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule>\
+                    </ObjectLockConfiguration>";
+        for (path, body) in [("history?versioning=", versioning), ("history?object-lock=", lock)] {
+            let options =
+                ["--request", "PUT", "--header", "content-type: text/xml", "--data", body];
+            let response = self.call_as_administrator("s3", path, &options);
+            assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+        }
+    }
+
+    /// Returns the lines of a credential file for a new session of chain 0's role. The last has its token.
+    fn assume_role(&self) -> [String; 3] {
+        let form = "Action=AssumeRole&Version=2011-06-15&RoleSessionName=test&DurationSeconds=900\
+                    &RoleArn=arn%3Aaws%3Aiam%3A%3Arole%2Fchain-0";
+        let response = self.call_as_administrator("sts", "", &["--data", form]);
+        let fields = [
+            ("access_key_id", "AccessKeyId"),
+            ("secret_access_key", "SecretAccessKey"),
+            ("session_token", "SessionToken"),
+        ];
+        fields.map(|(key, tag)| {
+            let (_, rest) = response.split_once(&format!("<{tag}>")).expect(&response);
+            format!("{key} = {:?}\n", rest.split_once('<').unwrap().0)
+        })
     }
 
     /// Replaces an object of chain 0, as the store's administrator can.
@@ -112,6 +172,43 @@ async fn objects_are_create_only_and_a_credential_covers_one_prefix() {
     for error in [read_error, foreign.create_object("other", "a".into()).await.unwrap_err()] {
         assert!(error.to_string().contains("403"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_bucket_with_object_lock_keeps_objects_create_only_and_lets_the_archiver_expire_them() {
+    let server = SeaweedFs::start();
+    server.enable_object_lock();
+    let store = server.connect("archiver", "archiver");
+    for (name, contents) in [("log/1", "original"), ("log/1", "replaced"), ("log/2", "next")] {
+        store.create_object(name, contents.into()).await.unwrap();
+    }
+    assert_eq!(store.read_range("log/1", 1..5).await.unwrap(), "rigi");
+    let path = "history/network/archiver/log/1";
+    let response = server.call_as_administrator("s3", path, &["--head"]);
+    assert!(response.contains("X-Amz-Object-Lock-Mode: COMPLIANCE"), "{response}");
+
+    store.delete_object("log/1").await.unwrap();
+    assert_eq!(store.read_range("log/1", 0..1).await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(store.list_objects("log").await.unwrap(), [("log/2".to_owned(), 4)].into());
+}
+
+#[tokio::test]
+async fn a_temporary_credential_works_and_is_renewed_without_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("iam.json"), IAM_CONFIG).unwrap();
+    let server = SeaweedFs::start_in(directory);
+    let (path, [first, second]) =
+        (server.get_path("credentials/chain-0.toml"), [(); 2].map(|()| server.assume_role()));
+    fs::write(&path, first.concat()).unwrap();
+    let store = server.connect("chain-0", "chain-0");
+    store.create_object("name", "original".into()).await.unwrap();
+
+    // The shortest session lasts 15 minutes, so one without its token stands in for an expired one.
+    fs::write(&path, first[..2].concat()).unwrap();
+    let error = store.read_range("name", 1..5).await.unwrap_err();
+    assert!(error.to_string().contains("403"), "{error}");
+    fs::write(&path, second.concat()).unwrap();
+    assert_eq!(store.read_range("name", 1..5).await.unwrap(), "rigi");
 }
 
 pub(super) async fn start_network(server: &SeaweedFs) -> Network {
