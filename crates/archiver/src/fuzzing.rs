@@ -3,11 +3,16 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_protocol::GroupId;
 use buttonwood_replication::{BackupEditor, TailBatch, TailRequest};
 
 use crate::ArchiveStatus;
+use crate::catalog::Catalog;
 use crate::expiry::plan_expiry;
-use crate::format::{BasePart, LogHeader, decode_record, parse_log_name, read_record_length};
+use crate::format::{
+    BasePart, LogHeader, PartName, decode_record, format_log_name, parse_log_name,
+    read_record_length,
+};
 
 /// Anything that the archiver or a reader decodes, after its checksum.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -15,11 +20,30 @@ pub struct ArchiveInput(Input);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Input {
-    LogHeader { header: LogHeader, listing: BTreeMap<String, u32> },
-    Base { part: BasePart, section: Vec<u8>, batch: TailBatch },
+    LogHeader {
+        header: LogHeader,
+        listing: BTreeMap<String, u32>,
+    },
+    Base {
+        part: BasePart,
+        section: Vec<u8>,
+        batch: TailBatch,
+    },
     Record(Vec<u8>),
     Request(TailRequest),
     Status(ArchiveStatus),
+    Changes {
+        catalog: Catalog,
+        changes: Catalog,
+        run_id: u64,
+    },
+    /// Bytes replace those of a valid name from an offset on.
+    Name {
+        group: GroupId,
+        numbers: (u64, u64, u32),
+        offset: u8,
+        bytes: Vec<u8>,
+    },
 }
 
 impl ArchiveInput {
@@ -42,6 +66,30 @@ impl ArchiveInput {
             }
             Input::Record(bytes) => {
                 _ = (read_record_length(&bytes), decode_record::<LogHeader>(&bytes));
+            }
+            Input::Changes { mut catalog, changes, run_id } => {
+                catalog.apply_changes(changes);
+                for group in Vec::from_iter(catalog.bases.keys().copied()) {
+                    for base in catalog.list_bases(group) {
+                        let range = catalog.find_object_range(group, base);
+                        assert!(range.start <= range.end, "{range:?}");
+                    }
+                    catalog.end_run(group, run_id);
+                }
+                catalog.drop_expired_bases(run_id);
+            }
+            Input::Name { group, numbers: (first_object, base_id, index), offset, bytes } => {
+                let part = PartName { group, first_object, base_id, index };
+                assert_eq!(PartName::parse(&part.format()), Some(part));
+                for name in [part.format(), format_log_name(first_object)] {
+                    let mut name = name.into_bytes();
+                    name.iter_mut()
+                        .skip(offset.into())
+                        .zip(&bytes)
+                        .for_each(|(it, byte)| *it = *byte);
+                    let name = String::from_utf8_lossy(&name);
+                    _ = (PartName::parse(&name), parse_log_name(&name));
+                }
             }
             Input::Request(_) | Input::Status(_) => {}
         }
