@@ -6,4 +6,6 @@
 
 **Cause.** A start without tables read the chain's genesis twice, and the file was gone the second time. By the log, the host's new bundle had removed it. The replica was no longer in use.
 
-**Fix.** The first load takes the copy that the start has checked. That also saves a read of up to millions of allocations. Later schedules differ, so the seed no longer reaches that moment, and the fix has no test of its own.
+**Fix.** The first load takes the copy that the start has checked. That also saves a read of up to millions of allocations. Later schedules differ, so the seed no longer reaches that moment.
+
+**Test.** `a_replica_whose_genesis_is_removed_while_it_starts_does_not_panic` removes the file at each of 20 moments of a start.

@@ -12,6 +12,7 @@ use buttonwood_protocol::{KeyHolder, NodeId, SecretKey};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use crate::Cluster;
 use crate::hosts::build_topology;
 
 /// A run syncs hundreds of these files, so they are in memory where that is standard.
@@ -95,6 +96,15 @@ impl DeploymentFiles {
         let path = self.directory.path().join(format!("{}.key", key.get_public_key()));
         create_key_file(&path, key).expect("the key is new");
         self.open_deployment().add_signing_key(holder, &path, true).expect("the holder has nodes").1
+    }
+}
+
+impl Cluster {
+    /// Returns the path of the chain's genesis in the bundle of the chain replica `node`.
+    pub fn get_chain_genesis_path(&self, node: NodeId) -> PathBuf {
+        let program = &self.programs[&self.get_machine(node)];
+        let path = program.load_node().config.chain_genesis_file.expect("it is a chain replica");
+        program.config_path.with_file_name("").join(path)
     }
 }
 

@@ -10,7 +10,7 @@ use buttonwood_messages::recovery::{GetRecoveryStatus, Halt};
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId};
 use buttonwood_replication::{RESTORE_MARKER_FILE, Role, get_replica_status, initialize_group};
 use buttonwood_runtime::FileSystem;
-use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
+use buttonwood_runtime::simulation::{Failure, ProcessStatus, SimulatedDisk};
 use buttonwood_simulation::checks::list_violations;
 use buttonwood_simulation::{Cluster, Configuration, Target, Workload, settle_transfers};
 use buttonwood_transport::testing::list_replicas;
@@ -348,4 +348,25 @@ fn resend_refusal_beside_slow_clock(is_slow_from_start: bool, expected_code: Err
 
     cluster.restart_machine(stopped_machine);
     assert_eq!(submit_operation(cluster, payment), Some(ErrorCode::Expired));
+}
+
+/// A host's new bundle lacks the files of a replica that has been rebuilt elsewhere.
+#[test]
+fn a_replica_whose_genesis_is_removed_while_it_starts_does_not_panic() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let node = list_replicas(GroupId::Chain(SOURCE))[2];
+    let (machine, path) = (cluster.get_machine(node), cluster.get_chain_genesis_path(node));
+    let genesis = std::fs::read(&path).unwrap();
+    cluster.simulation.set_blocking_delay_ms(machine, 50..=50);
+    cluster.simulation.allow_panics(machine, ["cannot start"]);
+    let outcomes = Vec::from_iter((0..20).map(|step| {
+        std::fs::write(&path, &genesis).unwrap();
+        cluster.simulation.replace_disk(machine, &SimulatedDisk::default());
+        cluster.simulation.restart_process(machine);
+        cluster.simulation.run_for(Duration::from_millis(25 * step));
+        std::fs::remove_file(&path).unwrap();
+        cluster.simulation.run_for(SECOND);
+        cluster.simulation.get_status(machine) == ProcessStatus::Running
+    }));
+    assert!(!outcomes[0] && outcomes[19] && outcomes.is_sorted(), "{outcomes:?}");
 }
