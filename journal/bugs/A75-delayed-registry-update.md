@@ -6,17 +6,22 @@
 
 **Cause.** A signed update stays valid until its version is used. `resume-chain` found its goal in the registry, and used none.
 
-**Fix.** A command saves the version that it sends in `operator/last-sent-version`. If a later one has nothing to change and the registry is below that version, it commits
-the current attestation threshold again. That covers pausing, resuming, closing, quotas, the threshold, `add-checker` and `rotate-key`. A command that has a change uses the version anyway.
-If the delayed update wins, the later command fails with `CHANGE_REFUSED`.
+**First fix, replaced.** A command saved the version that it sent in `operator/last-sent-version`, and a later one with nothing to change committed an entry without effect under it.
+That missed another copy of `deployment`, and `deploy apply`. Each new command also had to remember the call. The file now only tells `accept-loss` of an interrupted rotation of the operator's key.
+
+**Fix.** The aggregator's leader issues fencing tokens. An update carries one, and is refused unless that is the latest of the leader's term. Every command takes a new token before it reads the registry.
+
+| Rule | Why |
+|---|---|
+| A new token waits until an accepted update is decided, also if its caller has left | Otherwise the read could precede that commit |
+| A new token needs a confirmed quorum | A deposed leader cannot void its successor's token |
+| A token ends with its term | Another leader may have fenced it before its issuer leads again |
+| Each attempt of a running command takes its own token | A concurrent command only delays it |
+
+The fence encloses the path of a halted aggregator too. It is in memory only, because a restart ends the term.
 
 **Rejected.** Completing the pending update first is valid too, but an unrelated command would then remove a checker or revoke a key. Using a version in every repeat would make repeats visible.
 
-**Cost.** One synced file for each update, and at most one entry without effect for each failed command.
+**Cost.** One more round trip, with a ReadIndex round, for each read of the registry by the operator and for each update.
 
-**Not covered.** The two commands run in different copies of `deployment`, or the later one is a `deploy apply` that changes no checker.
-
-**A design for those, not built.** The aggregator's leader could hold what that file holds: a command announces its update's hash before it sends it, the leader accepts only an update that was announced in its term,
-and a command without a change asks whether one is announced. A halted aggregator takes updates by another path, so the file would have to stay beside it.
-
-**Test.** That script, in CI. It fails without the fix. With `--copy` it is the expected failure of the first case.
+**Tests.** That script, with and without `--copy`, which failed before. `a_delayed_update_cannot_follow_a_command_that_had_nothing_to_change` and `a_token_is_void_when_its_leader_leads_again`.

@@ -29,6 +29,7 @@ mod submission;
 #[cfg(test)]
 mod tests;
 mod time_report;
+mod update_fence;
 mod verifier;
 
 use std::sync::Arc;

@@ -32,6 +32,7 @@ use crate::signer::Signer;
 use crate::state::{CheckpointReader, StateView, StoredRead};
 use crate::submission::{Origin, Submission};
 use crate::time_report::TimeReport;
+use crate::update_fence::UpdateFence;
 use crate::verifier::Verifier;
 
 /// Stands for the ReadIndex round and the messages of any read.
@@ -48,6 +49,7 @@ pub struct Aggregator {
     pub errors: LabeledCounter,
     pub time_report: watch::Sender<Option<TimeReport>>,
     pub recent_hashes: Arc<RecentHashes>,
+    pub update_fence: UpdateFence,
     role: watch::Receiver<Role>,
     requests: mpsc::Sender<Vec<Request>>,
     /// The keys come from operator-signed node records and the registry.
@@ -75,7 +77,15 @@ fn is_refused_during_halt(request: &AggregatorRequest) -> bool {
 
 fn is_only_for_operator(request: &AggregatorRequest) -> bool {
     use AggregatorRequest::*;
-    matches!(request, UpdateRegistry(_) | SetTime(_) | DeclareLoss(_) | AcceptLoss(_))
+    matches!(
+        request,
+        UpdateRegistry(_)
+            | FenceUpdates(_)
+            | UpdateUnlessFenced(_)
+            | SetTime(_)
+            | DeclareLoss(_)
+            | AcceptLoss(_)
+    )
 }
 
 fn is_only_for_checkers(request: &AggregatorRequest) -> bool {
@@ -121,6 +131,7 @@ impl Aggregator {
             recent_hashes,
             errors: LabeledCounter::new("reason", &["overloaded"]),
             time_report: watch::Sender::default(),
+            update_fence: UpdateFence::default(),
             refusals: Mutex::default(),
             read_limiter: Mutex::default(),
         }
@@ -237,12 +248,16 @@ impl Aggregator {
                 let result = self.update_registry_during_halt(call.update, true).await;
                 result.map(AggregatorReply::AcceptLoss)
             }
-            AggregatorRequest::UpdateRegistry(call) if is_halted => {
-                let result = self.update_registry_during_halt(call.update, false).await;
+            AggregatorRequest::UpdateRegistry(call) => {
+                let result = self.update_registry(call.update, is_halted).await;
                 result.map(AggregatorReply::UpdateRegistry)
             }
-            AggregatorRequest::UpdateRegistry(call) => {
-                self.update_registry(call.update).await.map(AggregatorReply::UpdateRegistry)
+            AggregatorRequest::FenceUpdates(_) => {
+                self.fence_updates().await.map(AggregatorReply::FenceUpdates)
+            }
+            AggregatorRequest::UpdateUnlessFenced(call) => {
+                let result = self.update_unless_fenced(call, is_halted).await;
+                result.map(AggregatorReply::UpdateUnlessFenced)
             }
             AggregatorRequest::SetTime(call) => {
                 self.set_time(call.time_ms).await.map(AggregatorReply::SetTime)
@@ -304,11 +319,12 @@ impl Aggregator {
         }
     }
 
-    pub fn check_role(&self) -> Result<(), AggregatorError> {
+    /// Returns the term in which this replica leads.
+    pub fn check_role(&self) -> Result<u64, AggregatorError> {
         // The ping borrows the role again, which deadlocks if a writer waits for this borrow.
         let role = self.role.borrow().clone();
         match role {
-            Role::Leader { .. } => Ok(()),
+            Role::Leader { term } => Ok(term),
             Role::Follower { leader } => {
                 self.replica.request_leader_ping();
                 Err(AggregatorError::NotLeader { leader })
@@ -376,10 +392,14 @@ impl Aggregator {
         self.wait_for_reply(receiver).await
     }
 
-    async fn update_registry(
+    pub async fn update_registry(
         &self,
         update: RegistryUpdate,
+        is_halted: bool,
     ) -> Result<RegistryVersion, AggregatorError> {
+        if is_halted {
+            return self.update_registry_during_halt(update, false).await;
+        }
         let (reply, receiver) = oneshot::channel();
         self.call_proposer(Request::Update(update, reply), receiver).await
     }

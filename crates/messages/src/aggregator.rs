@@ -37,6 +37,8 @@ define_calls! {
     GetLosses -> LossList,
     GetCheckpointStatus -> NetworkStatus,
     SubmitBatch -> Vec<BatchAnswer>,
+    FenceUpdates -> FencingToken,
+    UpdateUnlessFenced -> Option<RegistryVersion>,
 }
 
 /// A reply against whose time a sequencer admits operations. The encoding of `T` is public.
@@ -122,6 +124,22 @@ pub struct GetRegistry {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct UpdateRegistry {
     pub update: RegistryUpdate,
+}
+
+/// Only for the operator. Once it is answered, each [`UpdateUnlessFenced`] with an earlier token has
+/// either been applied, or never will be.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FenceUpdates;
+
+/// Valid until the next [`FenceUpdates`], or the end of the leader's term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FencingToken(pub u64);
+
+/// [`UpdateRegistry`], or `None` and no effect if `token` is no longer valid.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UpdateUnlessFenced {
+    pub update: RegistryUpdate,
+    pub token: FencingToken,
 }
 
 /// Only for the operator, who states that it is now about `time_ms`. Checkpoint time steps forward to

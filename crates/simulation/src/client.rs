@@ -239,7 +239,7 @@ impl Client {
         self.call_aggregator(AcceptLoss { update }).await;
     }
 
-    fn sign_update(&self, version: RegistryVersion, change: RegistryChange) -> RegistryUpdate {
+    pub fn sign_update(&self, version: RegistryVersion, change: RegistryChange) -> RegistryUpdate {
         RegistryUpdate::sign(version, change, self.network.id, &derive_key("operator", 0))
     }
 

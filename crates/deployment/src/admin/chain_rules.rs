@@ -23,7 +23,7 @@ impl RegistryAdmin {
         self.check_change(&change)?;
         let rules = self.registry.build_chain_rules(chain, self.registry.get_version());
         if rules.outflow_limits.get(&token) == limit.as_ref() {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         self.submit_change(change).await
     }
@@ -45,7 +45,7 @@ impl RegistryAdmin {
         let last_entries =
             self.registry.get_entries_after(RegistryVersion(rules_version.0.saturating_sub(1)));
         if last_entries.first().is_some_and(|entry| entry.update.change == change) {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         self.check_change(&change)?;
         self.submit_change(change).await

@@ -75,7 +75,7 @@ impl RegistryAdmin {
         is_active: bool,
     ) -> Result<(), DeploymentError> {
         if self.get_chain(chain)?.is_active == is_active {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         self.submit_change(RegistryChange::SetChainActive { chain, is_active }).await
     }
@@ -84,7 +84,7 @@ impl RegistryAdmin {
         while !self.get_chain(chain)?.is_closed {
             self.submit_change(RegistryChange::SetChainActive { chain, is_active: false }).await?;
         }
-        self.supersede_pending_update().await
+        Ok(())
     }
 
     /// Raises those of `chains` that have protocol version 1 to version 2.
@@ -95,7 +95,7 @@ impl RegistryAdmin {
         chains.sort_unstable();
         chains.dedup();
         if chains.is_empty() {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         self.submit_change(RegistryChange::UpgradeChains { chains }).await
     }
@@ -113,7 +113,7 @@ impl RegistryAdmin {
             burst_seconds: burst_seconds.unwrap_or(current.burst_seconds),
         };
         if quota == current {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         self.submit_change(RegistryChange::SetChainQuota { chain, quota }).await
     }

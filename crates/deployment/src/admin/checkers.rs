@@ -29,7 +29,7 @@ impl RegistryAdmin {
         host: Option<&str>,
     ) -> Result<(), DeploymentError> {
         if self.registry.get_checker_key(checker).is_some() {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         let (node, next_id) = (NodeId::Checker(checker.0), self.registry.get_checkers().len());
         if usize::from(checker.0) != next_id {
@@ -171,7 +171,7 @@ impl RegistryAdmin {
     ) -> Result<(), DeploymentError> {
         let current = self.registry.get_attestation_threshold();
         if threshold == current {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         let change = RegistryChange::SetAttestationThreshold { threshold };
         self.check_change(&change)?;

@@ -7,7 +7,6 @@ mod chain_rules;
 mod chains;
 mod checkers;
 mod operator_key;
-mod pending_update;
 mod publication;
 mod push_connections;
 mod recovery;
@@ -18,7 +17,9 @@ mod tokens;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::{AggregatorError, GetRegistry, UpdateRegistry};
+use buttonwood_messages::aggregator::{
+    AggregatorError, FenceUpdates, GetRegistry, UpdateUnlessFenced,
+};
 use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::{
     NodeId, NodeRecord, Registry, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
@@ -55,13 +56,15 @@ pub struct RegistryAdmin {
     _lock: LockedFile,
 }
 
-/// Returns the entries above `after`, or why the aggregator did not answer.
+/// Returns the entries above `after`, or why the aggregator did not answer. No command that has ended
+/// before this call can add to them.
 async fn fetch_entries(
     endpoint: &Endpoint,
     after: RegistryVersion,
 ) -> Result<Vec<RegistryEntry>, String> {
-    let entries = AggregatorClient::new(endpoint).call(GetRegistry { after }).await;
-    entries.map_err(|error| error.to_string())
+    let aggregator = AggregatorClient::new(endpoint);
+    aggregator.call(FenceUpdates).await.map_err(|error| error.to_string())?;
+    aggregator.call(GetRegistry { after }).await.map_err(|error| error.to_string())
 }
 
 impl RegistryAdmin {
@@ -183,10 +186,17 @@ impl RegistryAdmin {
         let (update, aggregator) =
             (&self.sign_change(change)?, &AggregatorClient::new(&self.endpoint));
         let next_endpoint = &self.create_next_endpoint()?;
-        self.save_sent_version(update)?;
+        if matches!(update.change, RegistryChange::RotateOperatorKey { .. }) {
+            self.save_sent_version(update.version)?;
+        }
         let outcome = retry_until(self.compute_deadline(), "the registry update", || async move {
-            match aggregator.call(UpdateRegistry { update: update.clone() }).await {
-                Ok(_) => Ok(Ok(())),
+            let send_update = async {
+                let token = aggregator.call(FenceUpdates).await?;
+                aggregator.call(UpdateUnlessFenced { update: update.clone(), token }).await
+            };
+            match send_update.await {
+                Ok(Some(_)) => Ok(Ok(())),
+                Ok(None) => Err("another command or a new leader has fenced the update".to_owned()),
                 Err(AggregatorCallError::Refused(AggregatorError::InvalidRequest(cause))) => {
                     Ok(Err(cause))
                 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use buttonwood_node::{PushScope, pull_registry_entries};
 use buttonwood_protocol::{
-    NodeId, NodeRecord, RegistryChange, RegistryEntry, SecretKey, SignedNodeRecord,
+    NodeId, NodeRecord, RegistryChange, RegistryEntry, RegistryVersion, SecretKey, SignedNodeRecord,
 };
 use buttonwood_runtime::Host;
 use buttonwood_transport::{Directory, Endpoint};
@@ -19,16 +19,19 @@ use rayon::prelude::*;
 use super::{PushConnections, RegistryAdmin};
 use crate::error::{IoContext, refuse_change};
 use crate::files::{
-    generate_key, is_file_present, read_or_create_key_file, replace_key_file, sync_parent_directory,
+    PUBLIC_MODE, generate_key, is_file_present, read_or_create_key_file, replace_file,
+    replace_key_file, sync_parent_directory,
 };
 use crate::layout::{OPERATOR_CREDENTIAL_FILE, OPERATOR_KEY_FILE};
 use crate::loaded_node::create_endpoint;
 use crate::placement::PlacementEditor;
-use crate::{Deployment, DeploymentError, read_key_file};
+use crate::{Deployment, DeploymentError, read_key_file, read_text_file};
 
 /// Written second and removed first.
 const NEXT_KEY_FILE: &str = "operator/next-operator.key";
 const NEXT_CREDENTIAL_FILE: &str = "operator/next-credential.key";
+/// Holds the version of the last rotation that a command has sent, in decimal.
+const SENT_VERSION_FILE: &str = "operator/last-sent-version";
 const MAX_CONCURRENT_PULLS: usize = 128;
 
 struct NextIdentity {
@@ -103,13 +106,34 @@ impl RegistryAdmin {
     pub(super) async fn adopt_pending_rotation(&mut self) -> Result<(), DeploymentError> {
         let Some(next) = self.read_next_identity()? else { return Ok(()) };
         let key = next.key.get_public_key();
-        if key != self.registry.get_operator_key() && self.has_pending_update()? {
+        if key != self.registry.get_operator_key() && self.has_pending_rotation()? {
             let update = self.sign_change(RegistryChange::RotateOperatorKey { key })?;
             let entry = RegistryEntry { update, retirement: None };
             self.registry.apply_entry(entry).map_err(refuse_change)?;
             self.deployment.write_registry(&self.registry)?;
         }
         self.complete_operator_rotation().await
+    }
+
+    /// Must precede the sending of a rotation.
+    pub(super) fn save_sent_version(
+        &self,
+        version: RegistryVersion,
+    ) -> Result<(), DeploymentError> {
+        let text = format!("{}\n", version.0);
+        replace_file(&self.get_path(SENT_VERSION_FILE), text.as_bytes(), PUBLIC_MODE)
+    }
+
+    /// Returns whether a rotation has been sent whose version the known registry has not reached.
+    fn has_pending_rotation(&self) -> Result<bool, DeploymentError> {
+        let path = self.get_path(SENT_VERSION_FILE);
+        if !is_file_present(&path)? {
+            return Ok(false);
+        }
+        let sent_version: u32 = read_text_file(&path)?.trim().parse().map_err(|error| {
+            refuse_change(format!("{} is not a registry version: {error}", path.display()))
+        })?;
+        Ok(sent_version > self.registry.get_version().0)
     }
 
     pub(super) fn get_path(&self, name: &str) -> PathBuf {

@@ -26,7 +26,7 @@ impl RegistryAdmin {
     ) -> Result<(), DeploymentError> {
         assert_ne!(holder, KeyHolder::Operator, "`rotate_operator_key` rotates that key");
         if self.registry.get_key(holder) == Some(key) {
-            return self.supersede_pending_update().await;
+            return Ok(());
         }
         let change = RegistryChange::new_rotation(holder, key);
         if holder != KeyHolder::Aggregator {

@@ -1,7 +1,8 @@
 //! The operator's commands, through the real administration code.
 
 use buttonwood_messages::ErrorCode;
-use buttonwood_protocol::{CheckerId, ClaimMode, Quota, RegistryChange, RegistryVersion};
+use buttonwood_messages::aggregator::{FenceUpdates, FencingToken, UpdateUnlessFenced};
+use buttonwood_protocol::{CheckerId, ClaimMode, GroupId, Quota, RegistryChange, RegistryVersion};
 use buttonwood_simulation::{Call, Cluster, Configuration, OperatorCommand, Workload};
 
 use crate::support::*;
@@ -61,4 +62,51 @@ fn known_issue_h115_lowered_quota_spares_admitted_exits() {
         receipts.iter().all(|receipt| !receipt.certificate.inclusion.is_over_quota),
         "exits that the quota admitted need manual claims"
     );
+}
+
+/// Sends a pause of the source under `token`, as the delayed request of a command that has failed.
+fn send_delayed_pause(cluster: &mut Cluster, token: FencingToken) -> Option<RegistryVersion> {
+    cluster.run_as_operator("sending the delayed update", move |client| async move {
+        let change = RegistryChange::SetChainActive { chain: SOURCE, is_active: false };
+        let update = client.sign_update(RegistryVersion(1), change);
+        client.call_aggregator(UpdateUnlessFenced { update, token }).await
+    })
+}
+
+fn fetch_token(cluster: &mut Cluster) -> FencingToken {
+    cluster.run_as_operator("fencing", |client| async move {
+        client.call_aggregator(FenceUpdates).await
+    })
+}
+
+#[test]
+fn a_delayed_update_cannot_follow_a_command_that_had_nothing_to_change() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let token = fetch_token(&mut cluster);
+    cluster.run_command(OperatorCommand::SetChainActive { chain: SOURCE, is_active: true });
+    assert_eq!(send_delayed_pause(&mut cluster, token), None);
+    let token = fetch_token(&mut cluster);
+    assert_eq!(send_delayed_pause(&mut cluster, token), Some(RegistryVersion(1)));
+}
+
+/// Another leader may have fenced it meanwhile.
+#[test]
+fn a_token_is_void_when_its_leader_leads_again() {
+    let mut cluster = Cluster::start(Configuration::new(1));
+    let token = fetch_token(&mut cluster);
+    let issuer = cluster.find_leader(GroupId::Aggregator).unwrap();
+    let mut leader = issuer;
+    for attempt in 0.. {
+        assert!(attempt < 30, "{issuer} is not elected again");
+        let machine = cluster.get_machine(leader);
+        cluster.simulation.set_paused(machine, true);
+        cluster.simulation.run_for(5 * SECOND);
+        cluster.simulation.set_paused(machine, false);
+        cluster.simulation.run_for(5 * SECOND);
+        leader = cluster.find_leader(GroupId::Aggregator).unwrap();
+        if leader == issuer {
+            break;
+        }
+    }
+    assert_eq!(send_delayed_pause(&mut cluster, token), None);
 }
