@@ -18,14 +18,20 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, chain: "0" }
-            exp_annotations: { summary: Chain 0 went 12s without a certificate. }
+            exp_annotations:
+              summary: Chain 0 went 12s without a certificate.
+              runbook: docs/runbooks/chain-behind.md
       - alertname: ChainMissedDeadline
         eval_time: 2m
         exp_alerts:
           - exp_labels: { severity: critical, chain: "1" }
-            exp_annotations: { summary: Chain 1 went 21s without a certificate. }
+            exp_annotations:
+              summary: Chain 1 went 21s without a certificate.
+              runbook: docs/runbooks/chain-behind.md
           - exp_labels: { severity: critical, chain: "2" }
-            exp_annotations: { summary: Chain 2 went 11s without a certificate. }
+            exp_annotations:
+              summary: Chain 2 went 11s without a certificate.
+              runbook: docs/runbooks/chain-behind.md
 
   - name: checkpoints stop when no replica advances or none answers
     interval: 15s
@@ -38,7 +44,9 @@ tests:
         eval_time: 4m
         exp_alerts: &stopped
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: The aggregator has signed no checkpoint for over a minute. }
+            exp_annotations:
+              summary: The aggregator has signed no checkpoint for over a minute.
+              runbook: docs/runbooks/aggregator-stopped.md
       - { alertname: CheckpointsStopped, eval_time: 10m, exp_alerts: *stopped }
 
   - name: an undelivered exit alerts once it is overdue at any gateway
@@ -54,12 +62,16 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: An automatic exit has waited 1m 10s for its credit. }
+            exp_annotations:
+              summary: An automatic exit has waited 1m 10s for its credit.
+              runbook: docs/runbooks/exits-undelivered.md
       - alertname: RelayersUnreachable
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "Chains that reach no relayer: 2." }
+            exp_annotations:
+              summary: "Chains that reach no relayer: 2."
+              runbook: docs/runbooks/exits-undelivered.md
       - { alertname: ExitsUndelivered, eval_time: 2m }
 
   - name: gateways alert when one is cut off from a chain, or when all are down
@@ -75,7 +87,9 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: "Chains whose sequencer does not serve a: 3." }
+            exp_annotations:
+              summary: "Chains whose sequencer does not serve a: 3."
+              runbook: docs/runbooks/gateway-failing.md
       - { alertname: GatewaysDown, eval_time: 1m }
       - alertname: GatewaysDown
         eval_time: 3m
@@ -83,6 +97,7 @@ tests:
           - exp_labels: { severity: critical, job: buttonwood }
             exp_annotations:
               summary: No gateway answers, so clients are not served and deliveries are not surveyed.
+              runbook: docs/runbooks/gateway-failing.md
 
   - name: a lasting problem of the aggregator alerts with its reason
     interval: 1m
@@ -95,7 +110,9 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, reason: aggregator_restored }
-            exp_annotations: { summary: The aggregator reports aggregator_restored. }
+            exp_annotations:
+              summary: The aggregator reports aggregator_restored.
+              runbook: docs/runbooks/aggregator-stopped.md
 
   - name: a refusal alerts once with its reason, and a pause or an outage does not
     interval: 15s
@@ -112,14 +129,20 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, chain: "0", reason: invalid_signature }
-            exp_annotations: { summary: The hub refuses an epoch of chain 0 (invalid_signature). }
+            exp_annotations:
+              summary: The hub refuses an epoch of chain 0 (invalid_signature).
+              runbook: docs/runbooks/epoch-refused.md
           - exp_labels: { severity: critical, chain: "1", reason: invalid_witness }
-            exp_annotations: { summary: The hub refuses an epoch of chain 1 (invalid_witness). }
+            exp_annotations:
+              summary: The hub refuses an epoch of chain 1 (invalid_witness).
+              runbook: docs/runbooks/epoch-refused.md
       - alertname: ChainHalted
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, chain: "4" }
-            exp_annotations: { summary: Chain 4 has halted to prevent a fork. }
+            exp_annotations:
+              summary: Chain 4 has halted to prevent a fork.
+              runbook: docs/runbooks/chain-halted.md
 
   - name: equivocation stays firing through an aggregator election
     interval: 1m
@@ -132,7 +155,9 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: { severity: critical, chain: "0" }
-            exp_annotations: { summary: Chain 0 signed two headers for one height. }
+            exp_annotations:
+              summary: Chain 0 signed two headers for one height.
+              runbook: docs/runbooks/key-stolen.md
 
   - name: a disk alerts when it shrinks or is almost full, and not when it is merely well used
     interval: 1m
@@ -148,12 +173,16 @@ tests:
         eval_time: 1h
         exp_alerts:
           - exp_labels: { severity: warning, instance: shrinking }
-            exp_annotations: { summary: The disk of shrinking will be full within a day. }
+            exp_annotations:
+              summary: The disk of shrinking will be full within a day.
+              runbook: docs/runbooks/disk-full.md
       - alertname: DiskAlmostFull
         eval_time: 1h
         exp_alerts:
           - exp_labels: { severity: critical, instance: full }
-            exp_annotations: { summary: The disk of full has 5% left. }
+            exp_annotations:
+              summary: The disk of full has 5% left.
+              runbook: docs/runbooks/disk-full.md
 
   - name: only the chain that is stopped for disk space alerts
     interval: 1m
@@ -166,7 +195,9 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, chain: "0" }
-            exp_annotations: { summary: Chain 0 refuses operations and claims for lack of disk space. }
+            exp_annotations:
+              summary: Chain 0 refuses operations and claims for lack of disk space.
+              runbook: docs/runbooks/disk-full.md
 
   - name: a node alerts only if its trouble lasts
     interval: 1m
@@ -182,17 +213,23 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: warning, job: buttonwood, instance: a }
-            exp_annotations: { summary: a does not answer scrapes. }
+            exp_annotations:
+              summary: a does not answer scrapes.
+              runbook: docs/runbooks/host-down.md
       - alertname: NodeNotReady
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: warning, instance: c }
-            exp_annotations: { summary: c is not ready; its /readyz gives the cause. }
+            exp_annotations:
+              summary: c is not ready; its /readyz gives the cause.
+              runbook: docs/runbooks/host-down.md
       - alertname: TlsReloadFailed
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: warning, instance: e }
-            exp_annotations: { summary: e cannot use its new TLS files. }
+            exp_annotations:
+              summary: e cannot use its new TLS files.
+              runbook: docs/runbooks/gateway-failing.md
 
   - name: a failing object store alerts once for the network, and a damaged object at once
     interval: 1m
@@ -209,11 +246,14 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: Replicas cannot write or read the object store, so their disks fill and old history is unavailable.
+              runbook: docs/runbooks/object-store-failing.md
       - alertname: ObjectStoreDamaged
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: a has found an object of its history missing or altered; its log names it. }
+            exp_annotations:
+              summary: a has found an object of its history missing or altered; its log names it.
+              runbook: docs/runbooks/object-store-failing.md
 
   - name: an old cut, a missing chain and a failing expiry each alert
     interval: 1m
@@ -229,17 +269,23 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "The log archive's newest cut is 2m 0s old, so a lost site would lose that much." }
+            exp_annotations:
+              summary: "The log archive's newest cut is 2m 0s old, so a lost site would lose that much."
+              runbook: docs/runbooks/log-archive-behind.md
       - alertname: ArchiveMissesChains
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: warning }
-            exp_annotations: { summary: The log archive lacks the certified header of 2 chains; `status` names them. }
+            exp_annotations:
+              summary: The log archive lacks the certified header of 2 chains; `status` names them.
+              runbook: docs/runbooks/log-archive-behind.md
       - alertname: ArchiveExpiryFailing
         eval_time: 31m
         exp_alerts:
           - exp_labels: { severity: warning }
-            exp_annotations: { summary: "The archiver cannot list or delete its objects, so the log archive grows." }
+            exp_annotations:
+              summary: "The archiver cannot list or delete its objects, so the log archive grows."
+              runbook: docs/runbooks/log-archive-behind.md
 
   - name: lasting damage and a repair during the start both alert
     interval: 1m
@@ -254,9 +300,13 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: a has damaged data that it has not repaired; its /readyz names it. }
+            exp_annotations:
+              summary: a has damaged data that it has not repaired; its /readyz names it.
+              runbook: docs/runbooks/storage-damaged.md
       - alertname: StorageRepaired
         eval_time: 1m
         exp_alerts:
           - exp_labels: { severity: warning, instance: b, part: tables }
-            exp_annotations: { summary: b has repaired its tables; its disk may be failing. }
+            exp_annotations:
+              summary: b has repaired its tables; its disk may be failing.
+              runbook: docs/runbooks/storage-damaged.md
