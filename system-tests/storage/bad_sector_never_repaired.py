@@ -1,13 +1,12 @@
 """REP-6, API-21, REP-12: one unreadable sector in the archive is never repaired, although both peers have the block.
 
 Default settings. One sector of the sequencer's archive returns EIO until it is overwritten, as a latent sector error
-does. A client asks for the claim proof of an exit there.
+does. A client asks for the claim proofs of the exits there.
 With --control the same 4 KiB are zeroed instead, and stay readable.
 """
 
 import time
 
-from harness.api import split_result
 from harness.deployment import INFO_LOG_FILTER, LARGE_BALANCE, Deployment
 from harness.faulty_disk import FaultyDisk
 from harness.loads import WithdrawalLoad
@@ -30,8 +29,8 @@ def test_bad_sector(network: Deployment) -> Verdict:
     network.start(is_supervised=False)
     network.wait_until_ready()
     network.submit_operation(network.sign_random_withdrawal(0, 500, MANUAL))
-    request = {"source": 0, "position": 0}
-    expected_proof = network.call_until_final("GetClaimProof", request)["proof"]
+    requests = [{"source": 0, "position": position} for position in range(0, 500, 10)]
+    expected_proofs = [network.call_checked("GetClaimProof", request)["proof"] for request in requests]
     load = WithdrawalLoad(network)
     wait_until(lambda: leader.fetch_metrics().get("raft_flushed_index"), 60, "the leader's first flush")
     load.stop()
@@ -45,18 +44,24 @@ def test_bad_sector(network: Deployment) -> Verdict:
     else:
         disk.add_bad_sector(archive, DAMAGED_OFFSET)
     start_time = time.monotonic()
-    if network.call("GetClaimProof", request) and "repaired damage" not in leader.read_log():
-        raise HarnessError("the call does not read the damaged sector")
-    response, error = split_result(network.call_until_final("GetClaimProof", request, REPAIR_TIMEOUT_SECONDS))
+    # A proof needs only the blocks of its own rows, so the call for some position must meet the sector.
+    has_failed = any("error" in network.call("GetClaimProof", request) for request in requests)
+    if not has_failed and "repaired damage" not in leader.read_log():
+        raise HarnessError("no call reads the damaged sector")
+    results = [
+        network.call_until_final("GetClaimProof", it, max(1, start_time + REPAIR_TIMEOUT_SECONDS - time.monotonic()))
+        for it in requests
+    ]
+    error = next((result["error"] for result in results if "error" in result), None)
     duration = time.monotonic() - start_time
     is_ready = poll_until(leader.is_ready, 3, 0.05)
     failures = [line for line in leader.read_log().splitlines() if "cannot copy archive blocks" in line]
     log(f"{len(failures)} failed repairs; the last: {failures[-1:]}")
     log(f"roles {[node.fetch_role() for node in replicas]}; /readyz {leader.fetch_readiness()}")
-    has_held = bool(response and response["proof"] == expected_proof and is_ready)
+    has_held = [result.get("proof") for result in results] == expected_proofs and is_ready
     return (
         has_held,
-        f"expected a repair and the same proof; got {'both' if has_held else error} after {duration:.0f} s",
+        f"expected a repair and the same proofs; got {'both' if has_held else error} after {duration:.0f} s",
     )
 
 
