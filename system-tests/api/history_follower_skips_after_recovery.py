@@ -5,8 +5,6 @@ height and an index, so the listing skips the new history up to there, and ends 
 restarts the network without a recovery.
 """
 
-import shutil
-
 from harness.devnet import Devnet
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict
@@ -24,15 +22,7 @@ def test_history_follower_skips_after_recovery(network: Devnet) -> Verdict:
         network.fund_wallet(other_wallet, chain=0, issuer=0, amount=1)
     network.fund_wallet(wallet, chain=0, issuer=0, amount=111)
     entries = list_entries().report["entries"]
-    network.run_checked("devnet", "down")
-    if not IS_CONTROL:
-        for data_directory in network.directory.glob(".devnet/nodes/*/data"):
-            shutil.rmtree(data_directory)
-        next_key = network.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
-        network.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
-    network.start()
-    if not IS_CONTROL:
-        network.run_checked("operator", "accept-loss", "--public-key", next_key)
+    network.restart(loses_disks=not IS_CONTROL)
     network.fund_wallet(wallet, chain=0, issuer=0, amount=222)
 
     result = list_entries("--page-token", entries[-1]["page_token"])

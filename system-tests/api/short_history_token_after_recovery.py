@@ -4,8 +4,6 @@ Its 8-byte page token names a height and an index, at which the new history has 
 The control restarts the network without a recovery.
 """
 
-import shutil
-
 from harness.devnet import Devnet
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict
@@ -25,15 +23,7 @@ def test_short_history_token_after_recovery(network: Devnet) -> Verdict:
     for _ in range(DEPOSIT_COUNT):
         network.fund_wallet(wallet, chain=0, issuer=0, amount=111)
     entries = list_entries().report["entries"]
-    network.run_checked("devnet", "down")
-    if not IS_CONTROL:
-        for data_directory in network.directory.glob(".devnet/nodes/*/data"):
-            shutil.rmtree(data_directory)
-        next_key = network.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
-        network.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
-    network.start()
-    if not IS_CONTROL:
-        network.run_checked("operator", "accept-loss", "--public-key", next_key)
+    network.restart(loses_disks=not IS_CONTROL)
     for _ in range(DEPOSIT_COUNT):
         network.fund_wallet(wallet, chain=0, issuer=0, amount=222)
 

@@ -7,7 +7,6 @@ printed, and nothing says that the printed one is void. The control restarts the
 
 import json
 import re
-import shutil
 import time
 
 from harness.devnet import Devnet
@@ -37,15 +36,7 @@ def test_stream_resumes_across_recovery(network: Devnet) -> Verdict:
     network.fund_wallet(recipient, chain=1, issuer=0, amount=111)
     advance_chain(50)
     time.sleep(1)
-    network.run_checked("devnet", "down")
-    if not IS_CONTROL:
-        for data_directory in network.directory.glob(".devnet/nodes/*/data"):
-            shutil.rmtree(data_directory)
-        next_key = network.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
-        network.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
-    network.start()
-    if not IS_CONTROL:
-        network.run_checked("operator", "accept-loss", "--public-key", next_key)
+    network.restart(loses_disks=not IS_CONTROL)
     network.fund_wallet(recipient, chain=1, issuer=0, amount=222)
     advance_chain(LAST_HEIGHT)
 

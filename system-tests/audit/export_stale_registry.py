@@ -6,26 +6,13 @@ partition, and changes the quota before it.
 """
 
 import time
-import tomllib
 
 from harness.devnet import Devnet
-from harness.firewall import run_nft
+from harness.firewall import isolate_gateway
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict
 
 DEPLOYMENT = ["--deployment", ".devnet"]
-
-
-def partition_gateway(network: Devnet):
-    config = tomllib.loads((network.directory / ".devnet/nodes/gateway-0/node.toml").read_text())
-    node_port, public_port = (config[key].rsplit(":", 1)[1] for key in ("listen_address", "public_listen_address"))
-    rules = f"""table inet partition {{ chain output {{
-        type filter hook output priority 0;
-        tcp dport {node_port} drop
-        meta skgid {network.get_node("gateway-0").group_id} tcp sport != {public_port} drop
-    }}
-    }}"""
-    run_nft(rules)
 
 
 def test_export_stale_registry(network: Devnet) -> Verdict:
@@ -35,7 +22,7 @@ def test_export_stale_registry(network: Devnet) -> Verdict:
     change = [*DEPLOYMENT, "operator", "set-quota", 1, "--exits-per-second", 30_000]
     if IS_CONTROL:
         network.run_checked(*change)
-    partition_gateway(network)
+    isolate_gateway(network.get_node("gateway-0"))
     if not IS_CONTROL:
         network.run_checked(*change)
     # An idle chain certifies an epoch every 3 s.

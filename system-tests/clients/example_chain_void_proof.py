@@ -4,7 +4,6 @@ The withdrawal is certified after the backup's cut, and is sent again under its 
 advises. The control certifies it before the cut.
 """
 
-import shutil
 import subprocess
 
 from harness.devnet import Devnet
@@ -41,13 +40,7 @@ def test_example_chain_void_proof(network: Devnet) -> Verdict:
     if IS_CONTROL:
         network.run_checked(*backup)
 
-    network.run_checked("devnet", "down")
-    for data_directory in network.directory.glob(".devnet/nodes/*/data"):
-        shutil.rmtree(data_directory)
-    next_key = network.run_checked("add-key", "aggregator", "--key-file", "next.key")["public_key"]
-    network.run_checked("host", "restore", "backup", "--bundle", ".devnet", "--data-directory", ".devnet/nodes")
-    network.start()
-    network.run_checked("operator", "accept-loss", "--public-key", next_key)
+    network.restart(loses_disks=True)
 
     exit_code = run_example(*withdraw)
     claim = network.run_command("claim", "exit.proof")

@@ -10,27 +10,14 @@ The control has no partition.
 """
 
 import sys
-import tomllib
 
 from harness.devnet import ALICE_KEY, Devnet
-from harness.firewall import run_nft
+from harness.firewall import isolate_gateway
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict
 
 TRANSFER_ID = "ab" * 16
 DEPLOYMENT = ["--deployment", ".devnet"]
-
-
-def partition_gateway(network: Devnet):
-    config = tomllib.loads((network.directory / ".devnet/nodes/gateway-0/node.toml").read_text())
-    node_port, public_port = (config[key].rsplit(":", 1)[1] for key in ("listen_address", "public_listen_address"))
-    rules = f"""table inet partition {{ chain output {{
-        type filter hook output priority 0;
-        tcp dport {node_port} drop
-        meta skgid {network.get_node("gateway-0").group_id} tcp sport != {public_port} drop
-    }}
-    }}"""
-    run_nft(rules)
 
 
 def check_policy_change(network: Devnet, transfer, _recipient):
@@ -66,7 +53,7 @@ def test_partitioned_first_gateway(network: Devnet) -> Verdict:
     network.restart_unsupervised()
     network.run_checked(*DEPLOYMENT, "certificate", "--chain", 0)
     if not IS_CONTROL:
-        partition_gateway(network)
+        isolate_gateway(network.get_node("gateway-0"))
     network.run_checked(*DEPLOYMENT, "operator", "list-token", "0:1", "--symbol", "NEW", "--decimals", 0)
     transfer = ["transfer", *signer, "--destination", 1, "--to", recipient, "--token", "NEW", "--amount", 1]
     network.run_checked("--url", network.status["gateways"][1], *transfer, "--id", TRANSFER_ID)

@@ -32,10 +32,14 @@ def send_request(
 
 def call_api(address: str, method: str, request: Json, timeout_seconds: float = CALL_TIMEOUT_SECONDS) -> Json:
     """Returns the response, or {"error": {"code": ..., "message": ..., "retriable": ...}}."""
-    status, text = send_request(address, METHOD_PREFIX + method, json.dumps(request), timeout_seconds)
-    if status == 0:
+    return parse_response(*send_request(address, METHOD_PREFIX + method, json.dumps(request), timeout_seconds))
+
+
+def parse_response(status: int, text: str) -> Json:
+    try:
+        body: Json = json.loads(text)
+    except ValueError:
         return {"error": {"code": "NO_REPLY", "message": text, "retriable": True}}
-    body: Json = json.loads(text)
     if status == 200:
         return body
     for detail in body.get("details", []):

@@ -18,6 +18,11 @@ from harness.protocol import Wallet
 from harness.workspace import CommandResult
 
 ALICE_KEY = ".devnet/wallets/alice.key"
+FIXED_CADENCE = {
+    "chain": '[chain]\nepoch_cadence = "fixed"\n',
+    "aggregator": "[aggregator]\nsubmission_interval_ms = 1000\n",
+}
+"""Settings for `create_unsupervised`."""
 
 
 class Devnet(Network):

@@ -36,6 +36,17 @@ def block_connections(pairs: Iterable[tuple[Node, Node]]) -> None:
     )
 
 
+def isolate_gateway(gateway: Node) -> None:
+    """Cuts a devnet's gateway off from every other node. Clients still reach it."""
+    node_port, public_port = (gateway.config[key].split(":")[1] for key in ("listen_address", "public_listen_address"))
+    run_nft(
+        "add table inet faults",
+        "add chain inet faults output { type filter hook output priority 0; }",
+        f"add rule inet faults output tcp dport {node_port} drop",
+        f"add rule inet faults output meta skgid {gateway.group_id} tcp sport != {public_port} drop",
+    )
+
+
 def mark_connections(group_ids: Iterable[int]) -> None:
     """Marks each later connection with its client's group, for the rules below. Call it before nodes start."""
     run_nft(

@@ -5,14 +5,12 @@ withdrawals of 50, 800 and three times 1,000 outputs. An equal share covers 1,00
 so no reservation fills the bucket.
 """
 
-import http.client
-import json
 import os
-import subprocess
 import threading
 import time
 
 from harness.api import encode_operation
+from harness.connection import ClientConnection
 from harness.devnet import Devnet
 from harness.protocol import LOCAL, MANUAL, Output, Wallet
 from harness.runner import run_test
@@ -31,26 +29,18 @@ def test_exit_quota(network: Devnet) -> Verdict:
     start_time = time.monotonic()
 
     def send_withdrawals(source_address, output_count, receipt_times):
-        subprocess.run(["ip", "address", "add", f"{source_address}/32", "dev", "lo"], check=True)
-        address = network.get_node("gateway-0").public_address
-        connection = http.client.HTTPConnection(address, timeout=30, source_address=(source_address, 0))
+        connection = ClientConnection(network.get_node("gateway-0"), source_address, 30)
         outputs = (Output(1, wallet.address, "0:0", 1, MANUAL),) * output_count
-        body, refusal_count = None, 0
+        request, refusal_count = None, 0
         while time.monotonic() - start_time < DURATION_SECONDS:
-            if body is None:
-                valid_until_ms = int(time.time() * 1000) + 300_000
-                operation = wallet.sign_operation(
-                    bytes.fromhex(network.network_id), 0, os.urandom(16).hex(), valid_until_ms, outputs
-                )
-                body = json.dumps(encode_operation(operation))
-            connection.request("POST", "/buttonwood.v1.Buttonwood/Submit", body, {"content-type": "application/json"})
-            response = connection.getresponse()
-            text = response.read()
-            if response.status == 200:
+            if request is None:
+                request = encode_operation(network.sign_operation(wallet, 0, outputs, lifetime_ms=300_000))
+            outcome = connection.submit(request)
+            if outcome == "a receipt":
                 receipt_times.append(round(time.monotonic() - start_time))
-                body = None
+                request = None
             else:
-                refusal_count += b"QUOTA_EXCEEDED" in text
+                refusal_count += outcome == "QUOTA_EXCEEDED"
                 time.sleep(0.1 if output_count == 50 else 0.5)
         log(f"{output_count} outputs: {refusal_count} refusals, {len(receipt_times)} receipts, at {receipt_times[:12]}")
 

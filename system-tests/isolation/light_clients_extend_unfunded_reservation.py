@@ -5,15 +5,13 @@ Chain 0 has a quota of 250 exits a second and a burst of 1,000. One client makes
 wallet without funds sends a withdrawal of 1,000 outputs twice a second. With --control, that wallet sends nothing.
 """
 
-import http.client
-import json
 import os
-import subprocess
 import threading
 import time
 from collections import Counter
 
 from harness.api import encode_operation
+from harness.connection import ClientConnection
 from harness.devnet import Devnet
 from harness.protocol import LOCAL, MANUAL, Output, Wallet
 from harness.runner import run_test
@@ -33,21 +31,13 @@ def test_exit_quota(network: Devnet) -> Verdict:
     end_time = start_time + DURATION_SECONDS
 
     def send_withdrawals(source_address, wallet, get_output_count, interval_seconds, delay_seconds, results):
-        address = network.get_node("gateway-0").public_address
-        connection = http.client.HTTPConnection(address, timeout=20, source_address=(source_address, 0))
+        connection = ClientConnection(network.get_node("gateway-0"), source_address)
         next_time = start_time + delay_seconds
         while next_time < end_time:
             time.sleep(max(0, next_time - time.monotonic()))
             outputs = (Output(1, wallet.address, "0:0", 1, MANUAL),) * get_output_count()
-            valid_until_ms = int(time.time() * 1000) + 300_000
-            operation = wallet.sign_operation(
-                bytes.fromhex(network.network_id), 0, os.urandom(16).hex(), valid_until_ms, outputs
-            )
-            body = json.dumps(encode_operation(operation))
-            connection.request("POST", "/buttonwood.v1.Buttonwood/Submit", body, {"content-type": "application/json"})
-            response = connection.getresponse()
-            text = response.read()
-            outcome = "receipt" if response.status == 200 else json.loads(text)["details"][0]["debug"]["code"]
+            request = encode_operation(network.sign_operation(wallet, 0, outputs, lifetime_ms=300_000))
+            outcome = connection.submit(request)
             results.append((time.monotonic(), outcome))
             next_time += interval_seconds
 
@@ -63,14 +53,13 @@ def test_exit_quota(network: Devnet) -> Verdict:
         clients.append(("unfunded", Wallet(os.urandom(32)), lambda: 1000, 0.5, 0.01))
     results, threads = {name: [] for name, *_ in clients}, []
     for index, (name, *arguments) in enumerate(clients, 1):
-        subprocess.run(["ip", "address", "add", f"10.9.0.{index}/32", "dev", "lo"], check=True)
         threads.append(threading.Thread(target=send_withdrawals, args=(f"10.9.0.{index}", *arguments, results[name])))
     for thread in threads:
         thread.start()
     for thread in threads:
         thread.join()
     log({name: dict(Counter(outcome for _, outcome in items)) for name, items in results.items()})
-    times = [start_time, *(at for at, outcome in results["busy"] if outcome == "receipt"), end_time]
+    times = [start_time, *(at for at, outcome in results["busy"] if outcome == "a receipt"), end_time]
     gaps = [(round(earlier - start_time), round(later - earlier, 1)) for earlier, later in zip(times, times[1:])]
     log("gaps over 2 s (start, length):", [gap for gap in gaps if gap[1] > 2])
     gap_seconds = max(length for _, length in gaps)

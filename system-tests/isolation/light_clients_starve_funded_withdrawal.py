@@ -5,15 +5,13 @@ Chain 0 has a quota of 250 exits a second and a burst of 500. 40 light clients t
 With --control, there are no light clients.
 """
 
-import http.client
-import json
 import os
-import subprocess
 import threading
 import time
 from collections import Counter
 
 from harness.api import encode_operation
+from harness.connection import ClientConnection
 from harness.devnet import Devnet
 from harness.protocol import LOCAL, MANUAL, Output, Wallet
 from harness.runner import run_test
@@ -32,23 +30,15 @@ def test_exit_quota(network: Devnet) -> Verdict:
     start_time, has_large_receipt = time.monotonic() + 2, threading.Event()
 
     def send_withdrawals(source_address, output_count, interval_seconds, delay_seconds, results):
-        address = network.get_node("gateway-0").public_address
-        connection = http.client.HTTPConnection(address, timeout=20, source_address=(source_address, 0))
+        connection = ClientConnection(network.get_node("gateway-0"), source_address)
         next_time = start_time + delay_seconds
         outputs = (Output(1, wallet.address, "0:0", 1, MANUAL),) * output_count
         while next_time < start_time + DURATION_SECONDS and not has_large_receipt.is_set():
             time.sleep(max(0, next_time - time.monotonic()))
-            valid_until_ms = int(time.time() * 1000) + 300_000
-            operation = wallet.sign_operation(
-                bytes.fromhex(network.network_id), 0, os.urandom(16).hex(), valid_until_ms, outputs
-            )
-            body = json.dumps(encode_operation(operation))
-            connection.request("POST", "/buttonwood.v1.Buttonwood/Submit", body, {"content-type": "application/json"})
-            response = connection.getresponse()
-            text = response.read()
-            outcome = "receipt" if response.status == 200 else json.loads(text)["details"][0]["debug"]["code"]
+            request = encode_operation(network.sign_operation(wallet, 0, outputs, lifetime_ms=300_000))
+            outcome = connection.submit(request)
             results.append((time.monotonic() - start_time - delay_seconds, outcome))
-            if outcome == "receipt" and output_count == LARGE_OUTPUT_COUNT:
+            if outcome == "a receipt" and output_count == LARGE_OUTPUT_COUNT:
                 has_large_receipt.set()
             next_time += interval_seconds
 
@@ -58,7 +48,6 @@ def test_exit_quota(network: Devnet) -> Verdict:
         clients.append(("light", 5, interval_seconds, index * interval_seconds / LIGHT_CLIENT_COUNT))
     results, threads = {name: [] for name, *_ in clients}, []
     for index, (name, *arguments) in enumerate(clients, 1):
-        subprocess.run(["ip", "address", "add", f"10.9.0.{index}/32", "dev", "lo"], check=True)
         threads.append(threading.Thread(target=send_withdrawals, args=(f"10.9.0.{index}", *arguments, results[name])))
     for thread in threads:
         thread.start()
@@ -67,9 +56,9 @@ def test_exit_quota(network: Devnet) -> Verdict:
     log({name: dict(Counter(outcome for _, outcome in items)) for name, items in results.items()})
     log(
         "seconds with receipts of the busy client:",
-        sorted({int(at) for at, outcome in results["busy"] if outcome == "receipt"}),
+        sorted({int(at) for at, outcome in results["busy"] if outcome == "a receipt"}),
     )
-    wait_seconds = next((round(at) for at, outcome in results["large"] if outcome == "receipt"), None)
+    wait_seconds = next((round(at) for at, outcome in results["large"] if outcome == "a receipt"), None)
     return wait_seconds is not None, (
         f"expected the large withdrawal's receipt within {DURATION_SECONDS - LARGE_START_SECONDS} s; got one after {wait_seconds} s"
     )

@@ -6,17 +6,15 @@ withdrawals of 100 outputs. Another resends one of 1,000 outputs, which an equal
 With --control, the 20 clients send nothing.
 """
 
-import http.client
-import json
 import os
-import subprocess
 import sys
 import threading
 import time
 from collections import Counter
 
 from harness.api import encode_operation
-from harness.devnet import Devnet
+from harness.connection import ClientConnection
+from harness.devnet import FIXED_CADENCE, Devnet
 from harness.protocol import LOCAL, MANUAL, Output, Wallet
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
@@ -24,10 +22,6 @@ from harness.waiting import measure_wait, wait_until
 
 CLIENT_COUNT, FLOOD_OUTPUT_COUNT = 20, 100
 OUTPUT_COUNT, TIMEOUT_SECONDS = 1000, 75
-FIXED_CADENCE = {
-    "chain": '[chain]\nepoch_cadence = "fixed"\n',
-    "aggregator": "[aggregator]\nsubmission_interval_ms = 1000\n",
-}
 
 
 def test_exit_quota(network: Devnet) -> Verdict:
@@ -39,22 +33,14 @@ def test_exit_quota(network: Devnet) -> Verdict:
     flood_results = []
 
     def send_flood(source_address):
-        address = network.get_node("gateway-1").public_address
-        connection = http.client.HTTPConnection(address, timeout=20, source_address=(source_address, 0))
+        connection = ClientConnection(network.get_node("gateway-1"), source_address)
         while True:
-            valid_until_ms = int(time.time() * 1000) + 300_000
-            operation = flooder.sign_operation(
-                bytes.fromhex(network.network_id), 0, os.urandom(16).hex(), valid_until_ms, outputs
-            )
-            body = json.dumps(encode_operation(operation))
-            connection.request("POST", "/buttonwood.v1.Buttonwood/Submit", body, {"content-type": "application/json"})
-            response = connection.getresponse()
-            response.read()
-            flood_results.append(response.status == 200)
+            request = encode_operation(network.sign_operation(flooder, 0, outputs, lifetime_ms=300_000))
+            outcome = connection.submit(request)
+            flood_results.append(outcome == "a receipt")
             time.sleep(0.1)
 
     for index in range(0 if IS_CONTROL else CLIENT_COUNT):
-        subprocess.run(["ip", "address", "add", f"10.9.0.{index + 1}/32", "dev", "lo"], check=True)
         source_address = f"10.9.0.{1 if '--one-address' in sys.argv else index + 1}"
         threading.Thread(target=send_flood, args=(source_address,), daemon=True).start()
     wait_until(lambda: IS_CONTROL or flood_results.count(False) > 20, 30, "the flood has used up the burst", 0.1)
@@ -64,21 +50,15 @@ def test_exit_quota(network: Devnet) -> Verdict:
         )
     )
     outcomes = Counter()
-    subprocess.run(["ip", "address", "add", "10.9.1.1/32", "dev", "lo"], check=True)
-    address = network.get_node("gateway-0").public_address
-    connection = http.client.HTTPConnection(address, timeout=20, source_address=("10.9.1.1", 0))
+    connection = ClientConnection(network.get_node("gateway-0"), "10.9.1.1")
 
     def submit_withdrawal():
-        connection.request(
-            "POST", "/buttonwood.v1.Buttonwood/Submit", json.dumps(operation), {"content-type": "application/json"}
-        )
-        response = connection.getresponse()
-        response.read()
-        outcomes[response.status] += 1
-        return response.status == 200
+        outcome = connection.submit(operation)
+        outcomes[outcome] += 1
+        return outcome == "a receipt"
 
     seconds = measure_wait(submit_withdrawal, TIMEOUT_SECONDS)
-    log(f"HTTP statuses: {dict(outcomes)}")
+    log(f"outcomes: {dict(outcomes)}")
     return seconds is not None, f"expected a receipt within {TIMEOUT_SECONDS} s; got one after {seconds} s"
 
 

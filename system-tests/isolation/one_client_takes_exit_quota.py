@@ -4,14 +4,12 @@ Chain 0 has a quota of 500 exits a second and a burst of 2,000. A client at 127.
 units in flight. Another client resends one withdrawal of 200 outputs. With --control, the first client sends nothing.
 """
 
-import http.client
-import json
 import os
 import threading
-import time
 from collections import Counter
 
 from harness.api import encode_operation
+from harness.connection import ClientConnection
 from harness.devnet import Devnet
 from harness.protocol import LOCAL, MANUAL, Output, Wallet
 from harness.runner import run_test
@@ -34,18 +32,11 @@ def test_exit_quota(network: Devnet) -> Verdict:
     stop_event, flood_results = threading.Event(), []
 
     def send_flood():
-        address = network.get_node("gateway-1").public_address
-        connection = http.client.HTTPConnection(address, timeout=20, source_address=("127.0.0.9", 0))
+        connection = ClientConnection(network.get_node("gateway-1"), "127.0.0.9")
         while not stop_event.is_set():
-            valid_until_ms = int(time.time() * 1000) + 300_000
-            operation = flooder.sign_operation(
-                bytes.fromhex(network.network_id), 0, os.urandom(16).hex(), valid_until_ms, flood_outputs
-            )
-            body = json.dumps(encode_operation(operation))
-            connection.request("POST", "/buttonwood.v1.Buttonwood/Submit", body, {"content-type": "application/json"})
-            response = connection.getresponse()
-            response.read()
-            flood_results.append(response.status == 200)
+            request = encode_operation(network.sign_operation(flooder, 0, flood_outputs, lifetime_ms=300_000))
+            outcome = connection.submit(request)
+            flood_results.append(outcome == "a receipt")
 
     threads = [threading.Thread(target=send_flood, daemon=True) for _ in range(0 if IS_CONTROL else FLOOD_THREAD_COUNT)]
     for thread in threads:

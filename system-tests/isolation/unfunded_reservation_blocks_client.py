@@ -5,15 +5,13 @@ Chain 0 has a quota of 250 exits a second and a burst of 1,000. One client makes
 is never used, and is renewed by each refusal. With --control, the unfunded wallet sends nothing.
 """
 
-import http.client
-import json
 import os
-import subprocess
 import threading
 import time
 from collections import Counter
 
 from harness.api import encode_operation
+from harness.connection import ClientConnection
 from harness.devnet import Devnet
 from harness.protocol import LOCAL, MANUAL, Output, Wallet
 from harness.runner import run_test
@@ -31,19 +29,12 @@ def test_exit_quota(network: Devnet) -> Verdict:
     end_time = start_time + DURATION_SECONDS
 
     def send_withdrawals(source_address, wallet, output_count, interval_seconds, results):
-        address = network.get_node("gateway-0").public_address
-        connection = http.client.HTTPConnection(address, timeout=20, source_address=(source_address, 0))
+        connection = ClientConnection(network.get_node("gateway-0"), source_address)
         outputs = (Output(1, wallet.address, "0:0", 1, MANUAL),) * output_count
         while time.monotonic() < end_time:
-            valid_until_ms = int(time.time() * 1000) + 300_000
-            operation = wallet.sign_operation(
-                bytes.fromhex(network.network_id), 0, os.urandom(16).hex(), valid_until_ms, outputs
-            )
-            body = json.dumps(encode_operation(operation))
-            connection.request("POST", "/buttonwood.v1.Buttonwood/Submit", body, {"content-type": "application/json"})
-            response = connection.getresponse()
-            response.read()
-            results.append((time.monotonic(), response.status))
+            request = encode_operation(network.sign_operation(wallet, 0, outputs, lifetime_ms=300_000))
+            outcome = connection.submit(request)
+            results.append((time.monotonic(), outcome))
             time.sleep(interval_seconds)
 
     clients = {"busy": (funded_wallet, 50, 0.5), "light": (funded_wallet, 1, 0.43)}
@@ -51,13 +42,12 @@ def test_exit_quota(network: Devnet) -> Verdict:
         clients["unfunded"] = (Wallet(os.urandom(32)), 1000, 0.5)
     results, threads = {name: [] for name in clients}, []
     for index, (name, arguments) in enumerate(clients.items(), 1):
-        subprocess.run(["ip", "address", "add", f"10.9.0.{index}/32", "dev", "lo"], check=True)
         threads.append(threading.Thread(target=send_withdrawals, args=(f"10.9.0.{index}", *arguments, results[name])))
         threads[-1].start()
     for thread in threads:
         thread.join()
-    log({name: dict(Counter(status for _, status in items)) for name, items in results.items()})
-    times = [start_time, *(at for at, status in results["busy"] if status == 200), end_time]
+    log({name: dict(Counter(outcome for _, outcome in items)) for name, items in results.items()})
+    times = [start_time, *(at for at, outcome in results["busy"] if outcome == "a receipt"), end_time]
     gap_seconds = max(later - earlier for earlier, later in zip(times, times[1:]))
     return gap_seconds <= MAX_GAP_SECONDS, (
         f"expected the busy client's receipts at most {MAX_GAP_SECONDS} s apart; got a gap of {gap_seconds:.1f} s"

@@ -7,8 +7,8 @@ restarts those replicas instead of making a backup. With --control no entry is r
 import struct
 import subprocess
 import sys
-import zlib
 
+from harness.damage import RECORD_HEADER_BYTES, compute_checksum, read_record
 from harness.deployment import INFO_LOG_FILTER, LARGE_BALANCE, Deployment
 from harness.node import Node
 from harness.protocol import MANUAL
@@ -16,7 +16,6 @@ from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict
 from harness.waiting import wait_until
 
-HEADER_BYTES = 8
 ENTRY_TAG = 1
 COMMAND_OFFSET = 39
 MIN_ENTRY_BYTES = 3000
@@ -25,19 +24,16 @@ SETTINGS = "[settings.chain.replication]\nflush_interval_bytes = 1000000000\n"
 
 def rewrite_first_large_entry(node: Node) -> None:
     for path in sorted(node.data_directory.glob("log/*.log")):
-        contents, offset, seed = path.read_bytes(), 0, zlib.crc32(struct.pack("<Q", int(path.stem)))
-        while offset + HEADER_BYTES < len(contents):
-            length, checksum = struct.unpack_from("<II", contents, offset)
-            payload = contents[offset + HEADER_BYTES : offset + HEADER_BYTES + length]
-            if not payload or zlib.crc32(payload, seed) != checksum:
-                break
+        contents, offset = path.read_bytes(), 0
+        while payload := read_record(path, contents, offset):
+            length = len(payload)
             if payload[0] == ENTRY_TAG and length > MIN_ENTRY_BYTES:
                 payload = payload[:COMMAND_OFFSET].ljust(length, b"\x7f")
                 with path.open("r+b") as file:
                     file.seek(offset)
-                    file.write(struct.pack("<II", length, zlib.crc32(payload, seed)) + payload)
+                    file.write(struct.pack("<II", length, compute_checksum(path, payload)) + payload)
                 return
-            offset += HEADER_BYTES + length
+            offset += RECORD_HEADER_BYTES + length
     raise HarnessError(f"the log of {node.name} has no large entry")
 
 

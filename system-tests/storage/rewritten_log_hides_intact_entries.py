@@ -5,16 +5,14 @@ entries truncate the intact copies in the old segment. With --control the second
 """
 
 import struct
-import zlib
 
-from harness.damage import flip_bit
+from harness.damage import RECORD_HEADER_BYTES, flip_bit, read_record
 from harness.deployment import INFO_LOG_FILTER, LARGE_BALANCE, Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until
 
 BLOCK_BYTES = 4096
-HEADER_BYTES = 8
 ENTRY_TAG = 1
 SETTINGS = "[settings.chain.replication]\nlazy_follower_interval_ms = 0\n"
 
@@ -23,16 +21,14 @@ def locate_entries(node):
     """Maps each log index to the path and offset of its newest valid record."""
     locations = {}
     for path in sorted(node.data_directory.glob("log/*.log")):
-        contents, offset, seed = path.read_bytes(), 0, zlib.crc32(struct.pack("<Q", int(path.stem)))
-        while offset + HEADER_BYTES < len(contents):
-            length, checksum = struct.unpack_from("<II", contents, offset)
-            payload = contents[offset + HEADER_BYTES : offset + HEADER_BYTES + length]
-            if not payload or zlib.crc32(payload, seed) != checksum:
+        contents, offset = path.read_bytes(), 0
+        while offset < len(contents):
+            if not (payload := read_record(path, contents, offset)):
                 offset += BLOCK_BYTES - offset % BLOCK_BYTES
                 continue
             if payload[0] == ENTRY_TAG and payload[1]:
                 locations[struct.unpack_from("<Q", payload, 10)[0] + 1] = (path, offset)
-            offset += HEADER_BYTES + length
+            offset += RECORD_HEADER_BYTES + len(payload)
     return locations
 
 
@@ -48,7 +44,7 @@ def restart_with_gaps(replicas, first_index=None):
     first_index = first_index or min(max(locate_entries(node)) for node in replicas) - 24
     for number, node in enumerate(replicas):
         path, offset = locate_entries(node)[first_index + 6 * number]
-        flip_bit(path, offset + HEADER_BYTES + 2)
+        flip_bit(path, offset + RECORD_HEADER_BYTES + 2)
         log(f"{node.name}: flipped a bit of entry {first_index + 6 * number} in {path.name}")
     for node in replicas:
         node.start()
