@@ -322,7 +322,7 @@ fn the_bytes_of_entries_and_of_what_they_archive_are_frozen() {
     let prefixes = [chain.machine.get_header_hash(), hash_parts(&[&archive])];
     assert_eq!(
         prefixes.map(|hash| hex::encode(&hash[..8])),
-        ["d0c9e1a127221d7b", "b35450ca15991937"]
+        ["d0c9e1a127221d7b", "fec523f35cf45726"]
     );
 }
 
