@@ -4,7 +4,7 @@ A developer, a model, read both SDKs and the wallet, query and export commands.
 
 | Kind | Where | Rests on | Result |
 |---|---|---|---|
-| Final error | `submit`, batches | The chain's record, or the signed bytes. A stream's or batch's own error is retriable. | Holds up to that signing's time. No proof: R21. |
+| Final error | `submit`, batches | The chain's record, or the signed bytes. A stream's or batch's own error is retriable. | Holds up to that signing's time. The chain [signs it](signed-answers.md). |
 | | `transfer --id`, `token create` and `mint`, Rust's `withdraw` | A second refusal, signed after a new reading of the time | Fixed: A10, A29 |
 | | A destination's refusal | A policy or registry read during the call. Final only for a generated id. | Fixed: A42 |
 | | An unknown chain, symbol or row | A registry that the aggregator has confirmed since `connect` | Holds |

@@ -60,7 +60,8 @@ fn to_rpc_code(code: ErrorCode) -> RpcCode {
         _ if code.is_retriable() => RpcCode::Unavailable,
         UnknownChain | UnknownToken | NotFound => RpcCode::NotFound,
         TransferIdConflict | TokenExists => RpcCode::AlreadyExists,
-        PermissionDenied => RpcCode::PermissionDenied,
+        PermissionDenied | AccessDenied => RpcCode::PermissionDenied,
+        Unauthenticated => RpcCode::Unauthenticated,
         InsufficientBalance | Expired | RefusedByPolicy | SupplyCapExceeded | UpgradeRequired
         | PreconditionFailed | OutflowLimitExceeded => RpcCode::FailedPrecondition,
         _ => RpcCode::InvalidArgument,

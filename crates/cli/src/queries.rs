@@ -14,14 +14,14 @@ use serde_json::{Value, json};
 use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
-use crate::output::write_file;
+use crate::output::{print_notice, write_file};
 use crate::views::{add_amount, describe_certificate, describe_transfer};
 
 #[derive(Subcommand)]
 pub enum QueryCommand {
     /// Print how far a transfer is, and what it waits for
     TransferStatus(TransferStatusArguments),
-    /// Print the certified balances of wallets
+    /// Print the certified balances of wallets, as their chain has signed them
     Balance {
         #[arg(long)]
         chain: ChainId,
@@ -101,8 +101,9 @@ async fn get_balances(
     let registry = &client.get_registry();
     let token = token.map(|text| parse_token(&text, registry)).transpose()?;
     let may_page = token.is_none() && addresses.len() <= MAX_BATCH_WALLETS;
-    let balances = match client.get_balances(chain, addresses, token).await {
+    let balances = match client.get_signed_balances(chain, addresses, token).await {
         Err(error) if error.code == ErrorCode::RequestTooLarge && may_page => {
+            print_notice("the balances exceed one reply, so the chain has not signed them");
             collect_balance_pages(client, chain, addresses).await?
         }
         result => result?,

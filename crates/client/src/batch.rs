@@ -55,7 +55,10 @@ impl Client {
     ) -> Result<OperationReceipt, ApiError> {
         let mut retry =
             Retry::from_start_time(&self.caller, Some(operation.operation.chain), started_at);
-        retry.wait_for_retry(&server, failure).await?;
-        self.run_submission(&operation, &mut retry).await
+        let is_refused = !failure.error.is_retriable();
+        if !is_refused {
+            retry.wait_for_retry(&server, failure).await?;
+        }
+        self.run_submission(&operation, &mut retry, is_refused).await
     }
 }

@@ -26,6 +26,7 @@ mod batch;
 mod certificate_scope;
 mod claims;
 mod client;
+mod confirmation;
 mod connector;
 mod credit_waits;
 mod deposits;

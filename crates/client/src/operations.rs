@@ -29,16 +29,19 @@ impl Client {
     /// Returns the operation's verified receipt, once its epoch is certified. Every attempt sends
     /// the same bytes. Concurrent calls are batched onto one stream.
     ///
-    /// After an error that is not retriable, this signing never executes.
+    /// After an error that is not retriable, this signing never executes. The chain has signed such
+    /// an error, unless this client has found the operation malformed.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
         let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
-        self.run_submission(&operation, &mut retry).await
+        self.run_submission(&operation, &mut retry, false).await
     }
 
+    /// With `is_refused`, a server has already reported a final error.
     pub(crate) async fn run_submission(
         &self,
         operation: &SignedOperation,
         retry: &mut Retry<'_>,
+        is_refused: bool,
     ) -> Result<OperationReceipt, ApiError> {
         let encoded = &encode_operation(operation)?;
         let limits = retry.get_limits();
@@ -52,8 +55,7 @@ impl Client {
             self.verifier.observe_answer(answer.as_ref().map(SharedReceipt::get_certificate));
             answer.map(SharedReceipt::into_receipt)
         };
-        let result = retry.repeat_attempts(&attempt).await;
-        result.inspect_err(|error| self.observe_refusal(operation.operation.transfer_id, error))
+        self.repeat_submission(operation, (retry, is_refused), attempt, |receipt| receipt).await
     }
 
     /// [`Self::submit`] for a transfer id that may have earlier signings. If a later signing could

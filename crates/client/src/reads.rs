@@ -7,8 +7,8 @@ use buttonwood_api::{CLIENT_PROTOCOL_VERSION, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{Balances, MAX_BATCH_WALLETS, ReplicaStatus};
 use buttonwood_protocol::{
-    Address, Amount, Certificate, CertifiedEpoch, ChainGenesis, ChainId, Height, RecordKey,
-    TokenId, WalletRecord, Witness,
+    Address, Amount, Answer, AnswerNonce, Certificate, CertifiedEpoch, ChainGenesis, ChainId,
+    Height, RecordKey, TokenId, WalletRecord, Witness,
 };
 
 use crate::Client;
@@ -22,7 +22,7 @@ pub(crate) fn parse_balance(balance: &proto::TokenBalance) -> Result<(TokenId, A
     Ok((parse_text("token", &balance.token)?, parse_amount("amount", &balance.amount)?))
 }
 
-fn parse_balances(response: proto::GetBalancesResponse) -> Result<Balances, ApiError> {
+fn parse_balances(response: &proto::GetBalancesResponse) -> Result<Balances, ApiError> {
     let wallets = response.wallets.iter();
     let wallets = wallets.map(|wallet| wallet.balances.iter().map(parse_balance).collect());
     Ok(Balances {
@@ -32,13 +32,32 @@ fn parse_balances(response: proto::GetBalancesResponse) -> Result<Balances, ApiE
 }
 
 impl Client {
-    /// Reads 1 to `MAX_BATCH_WALLETS` wallets at one certified height. No proof covers a wallet's
-    /// balance.
+    /// Reads 1 to `MAX_BATCH_WALLETS` wallets at one certified height. The result is the server's word.
     pub async fn get_balances(
         &self,
         chain: ChainId,
         wallets: &[Address],
         token: Option<TokenId>,
+    ) -> Result<Balances, ApiError> {
+        self.read_balances(chain, wallets, token, None).await
+    }
+
+    /// [`Self::get_balances`] with a verified signature of the chain on this call's answer.
+    pub async fn get_signed_balances(
+        &self,
+        chain: ChainId,
+        wallets: &[Address],
+        token: Option<TokenId>,
+    ) -> Result<Balances, ApiError> {
+        self.read_balances(chain, wallets, token, Some(AnswerNonce(rand::random()))).await
+    }
+
+    async fn read_balances(
+        &self,
+        chain: ChainId,
+        wallets: &[Address],
+        token: Option<TokenId>,
+        nonce: Option<AnswerNonce>,
     ) -> Result<Balances, ApiError> {
         check_length("wallets", wallets.len(), MAX_BATCH_WALLETS)?;
         let call = self.caller.call(Some(chain), |server| async move {
@@ -46,10 +65,20 @@ impl Client {
                 chain: Some(chain.0),
                 wallets: wallets.iter().map(Address::to_string).collect(),
                 token: token.map(|token| token.to_string()),
+                answer_nonce: nonce.map(|nonce| nonce.to_string()).unwrap_or_default(),
             };
             let response = server.stub.get_balances(request).await?.into_owned();
             check_match(response.wallets.len() == wallets.len(), "the number of wallets")?;
-            accept_field(parse_balances(response))
+            let result = accept_field(parse_balances(&response))?;
+            if let Some(nonce) = nonce {
+                let signature =
+                    accept_field(decode_field("encoded_signature", &response.encoded_signature))?;
+                let Balances { height, wallets: ref balances } = result;
+                let answer = Answer::Balances { wallets, token, height, balances };
+                let check = |keys: &_, _: &_| answer.verify(chain, nonce, &signature, keys);
+                self.verifier.verify(&server, check).await?;
+            }
+            Ok(result)
         });
         call.await
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use buttonwood_api::field::check_length;
 use buttonwood_api::limits::MAX_REQUEST_WAITS;
-use buttonwood_api::{TransferQuery, TransferStatus, proto};
+use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{ClaimReceipt, Exit, OperationReceipt, SignedOperation};
 use futures::future::try_join_all;
@@ -72,8 +72,14 @@ impl Client {
             }
             status
         };
-        let result = retry.repeat_attempts(&attempt).await;
-        result.inspect_err(|error| self.observe_refusal(operation.operation.transfer_id, error))
+        let from_receipt = |receipt: OperationReceipt| {
+            let outputs = vec![
+                OutputStatus::ExitCertified(ClaimWait::UnansweredDestination);
+                receipt.get_exits().len()
+            ];
+            TransferStatus::Certified { receipt, outputs }
+        };
+        self.repeat_submission(operation, (&mut retry, false), attempt, from_receipt).await
     }
 
     /// Returns the verified status of up to 1,000 transfers, once none of their outputs waits for

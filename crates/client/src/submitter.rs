@@ -22,8 +22,8 @@ use crate::{Client, SharedReceipt};
 const MIN_TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Makes **one** attempt for each operation. After a retriable error the outcome is unknown: pass
-/// the operation to [`Client::submit`], which retries.
+/// Makes **one** attempt for each operation. After an error, pass the operation to [`Client::submit`],
+/// which retries. Here even a final error is only the server's word, and that gets the chain's signature.
 pub struct Submitter<T> {
     client: Client,
     pending: HashMap<u64, Attempt<T>>,

@@ -10,7 +10,7 @@ use buttonwood_protocol::{Certificate, CheckpointCache, Genesis, NetworkId, Regi
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::failure::{Failure, accept_field};
+use crate::failure::{Failure, accept_field, mark_undecided};
 use crate::server::Server;
 
 /// Responses can fail verification at any rate, so registry fetches are spaced by at least this.
@@ -58,7 +58,11 @@ impl ClockReading {
 pub(crate) async fn fetch_network_info(server: &Server) -> Result<NetworkInfo, Failure> {
     let request =
         proto::GetNetworkInfoRequest { protocol_version: buttonwood_api::CLIENT_PROTOCOL_VERSION };
-    let response = server.stub.get_network_info(request).await?;
+    let response = server.stub.get_network_info(request).await.map_err(|error| {
+        // It precedes every signing, so a forged error could pass for that of a repeated payment.
+        let failure = Failure::from(error);
+        Failure { error: mark_undecided(failure.error), ..failure }
+    })?;
     accept_field(response.into_owned().try_into())
 }
 

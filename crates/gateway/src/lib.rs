@@ -9,6 +9,7 @@ mod chain_search;
 mod chain_streams;
 mod claims;
 mod clients;
+mod confirmation;
 mod cors;
 mod credit;
 mod credit_waits;

@@ -1,5 +1,6 @@
 //! The calls that read one chain: balances, certificates, epochs, genesis and replica status.
 
+use buttonwood_messages::signed_answers::{GetSignedBalances};
 use buttonwood_api::field::{
     check_length, encode_field, parse_address, parse_chain, parse_height, parse_max_count,
     parse_optional_height, parse_text, refuse_field,
@@ -38,7 +39,15 @@ impl Gateway {
         let wallets = wallets.collect::<Result<_, _>>()?;
         let token = request.token.map(|token| parse_text("token", &token)).transpose()?;
         let call = GetBalances { wallets, token };
-        let balances = self.call_chain(client, chain, wallet_count, call).await?;
+        let (balances, signature) = if request.answer_nonce.is_empty() {
+            (self.call_chain(client, chain, wallet_count, call).await?, None)
+        } else {
+            let nonce = parse_text("answer_nonce", &request.answer_nonce)?;
+            let call = GetSignedBalances { request: call, nonce };
+            let (balances, signature) =
+                Box::pin(self.call_chain(client, chain, wallet_count, call)).await?;
+            (balances, Some(signature))
+        };
         if balances.wallets.len() != wallet_count {
             return Err(refuse_reply(chain));
         }
@@ -53,6 +62,7 @@ impl Gateway {
         Ok(proto::GetBalancesResponse {
             height: Some(balances.height.0),
             wallets: wallets.collect(),
+            encoded_signature: signature.as_ref().map(encode_field).unwrap_or_default(),
         })
     }
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Action, Address, Amount, Certificate, CertifiedEpoch, ChainId, ClaimBundle, ClaimReceipt,
-    EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId, OperationReceipt,
-    PolicyUpdate, Position, RegistryVersion, SignedOperation, TokenId, TransferId, TransferKind,
-    VersionedPolicy, WalletRecord,
+    Action, Address, Amount, AnswerSignature, Certificate, CertifiedEpoch, ChainId, ClaimBundle,
+    ClaimReceipt, EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId,
+    OperationReceipt, PolicyUpdate, Position, RegistryVersion, SignedOperation, TokenId,
+    TransferId, TransferKind, VersionedPolicy, WalletRecord,
 };
 use bytes::Bytes;
 
@@ -31,6 +31,7 @@ use crate::listing::{
 use crate::packed::{PackedResults, SubmitPacked};
 use crate::recovery::GetStartVersion;
 use crate::reply_limits::read_list;
+use crate::signed_answers::{ConfirmOperation, ConfirmedOutcome, GetSignedBalances};
 use crate::statement::{GetStatement, ListStatementEntries, StatementProgress};
 use crate::wallet_records::{GetRecords, MAX_READ_RECORDS};
 use crate::{ApiError, ErrorCode};
@@ -119,6 +120,8 @@ define_calls! {
     GetRecords -> #[borsh(deserialize_with = "read_list::<MAX_READ_RECORDS, _, _>")]
         Vec<Option<WalletRecord>>,
     GetChainRules -> ChainRulesStatus,
+    ConfirmOperation -> ConfirmedOutcome,
+    GetSignedBalances -> (Balances, AnswerSignature),
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The

@@ -91,6 +91,10 @@ define_error_codes! {
     OutflowLimitExceeded = "OUTFLOW_LIMIT_EXCEEDED", retriable: false;
     /// The chain's outflow limit allows the withdrawal only once it has refilled.
     OutflowLimitReached = "OUTFLOW_LIMIT_REACHED", retriable: true;
+    /// The gateway needs an API key, and the request has none that it knows.
+    Unauthenticated = "UNAUTHENTICATED", retriable: false;
+    /// The request's API key is not for the chain whose data it asks for.
+    AccessDenied = "ACCESS_DENIED", retriable: false;
 }
 
 impl fmt::Display for ErrorCode {

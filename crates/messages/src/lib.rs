@@ -18,6 +18,7 @@ mod reply_limits;
 #[cfg(feature = "transport")]
 mod services;
 mod shared_certificates;
+pub mod signed_answers;
 pub mod statement;
 pub mod wallet_records;
 

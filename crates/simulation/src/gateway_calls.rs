@@ -224,6 +224,7 @@ impl Client {
             chain: Some(chain.0),
             wallets: call.wallets.iter().map(ToString::to_string).collect(),
             token: call.token.map(|token| token.to_string()),
+            ..Default::default()
         };
         let response: proto::GetBalancesResponse =
             self.post_request("GetBalances", request).await?;

@@ -10,6 +10,7 @@ import {
   type CallOptions,
   type Service,
 } from "./caller.js";
+import { fetchOutcome, generateAnswerNonce } from "./confirmation.js";
 import { CreditQueue } from "./credit-queue.js";
 import { DestinationChecker } from "./destinations.js";
 import {
@@ -23,6 +24,7 @@ import {
 import * as listings from "./listings.js";
 import { fetchStatement, type Statement, type StatementQuery } from "./statement.js";
 import { WaitingFor } from "./proto.js";
+import { verifyAnswer } from "./protocol/answers.js";
 import {
   type ClaimReceipt,
   type EpochTransfers,
@@ -207,10 +209,9 @@ export class Client {
     const retriedAt = options.transferId === undefined ? undefined : readLocalTime();
     const timeMs =
       this.#verifier.findTimeMs(retriedAt) ??
-      (await this.#caller.call(
-        (service) => this.#verifier.fetchTimeMs(service, retriedAt),
-        options,
-      ));
+      (await this.#caller
+        .call((service) => this.#verifier.fetchTimeMs(service, retriedAt), options)
+        .catch(throwAsRetriable));
     // With the time since the checkpoint added, a later process could choose an earlier time.
     const checkpointTimeMs =
       lifetimeMs >= DEFAULT_LIFETIME_MS ? this.#verifier.getCheckpointTimeMs() : undefined;
@@ -243,7 +244,7 @@ export class Client {
   /**
    * Returns the verified receipt once the operation's epoch is certified. Every attempt sends the
    * same bytes. Concurrent calls share requests. After an error that is not retriable, this
-   * signing never executes.
+   * signing never executes: its chain has signed that error, or the operation cannot be encoded.
    */
   async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
     return this.#submitEncoded(encodeSignedOperation(signed), options);
@@ -252,28 +253,37 @@ export class Client {
   /** Takes bytes, which the caller cannot change during the call. */
   async #submitEncoded(encoded: Uint8Array, options?: CallOptions): Promise<OperationReceipt> {
     const signed = decodeSignedOperation(encoded);
-    return this.#callVerified(
-      async (service, signal, timeoutMs) => {
-        const queue = this.#getSubmitQueue(service, signed.operation.chain);
-        const result = await queue.submit(encoded, timeoutMs, signal);
-        // Checkpoint time may have stepped forward since the operation was signed.
-        if (result?.error?.code === "EXPIRED") this.#verifier.discardClockReading();
-        if (result?.error) {
-          this.#signingTimes.observeRefusal(signed.operation.transferId, result.error.message);
-          throw readErrorMessage(result.error);
-        }
-        checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
-        // A copy, so that a stored receipt does not keep its whole response in memory.
-        return result.receipt.encoded.slice();
-      },
-      (registry, encodedReceipt) => {
-        const receipt = verifyOperationReceipt(registry, encodedReceipt, signed);
-        const { timeMs } = receipt.certificate.inclusion.checkpoint.checkpoint;
-        this.#verifier.observeCheckpointTime(timeMs);
-        return receipt;
-      },
-      options,
-    );
+    const submitOnce: Attempt<OperationReceipt> = async (service, signal, timeoutMs) => {
+      const queue = this.#getSubmitQueue(service, signed.operation.chain);
+      const result = await queue.submit(encoded, timeoutMs, signal);
+      if (result?.error) throw readErrorMessage(result.error);
+      checkProof(result?.receipt !== undefined, "the result has neither a receipt nor an error");
+      // A copy, so that a stored receipt does not keep its whole response in memory.
+      const receipt = result.receipt.encoded.slice();
+      return this.#verifier.verify(service, (registry) =>
+        verifyOperationReceipt(registry, receipt, signed),
+      );
+    };
+    // After a server has reported a final error, each attempt asks for the chain's signature.
+    let isRefused = false;
+    const outcome = await this.#caller.call(async (service, signal, timeoutMs) => {
+      try {
+        if (!isRefused) return await submitOnce(service, signal, timeoutMs);
+      } catch (error) {
+        if (classifyAttemptError(error, "the server").retriable) throw error;
+        isRefused = true;
+      }
+      return fetchOutcome(service, this.#verifier, encoded, signal);
+    }, options);
+    if (outcome instanceof ButtonwoodError) {
+      // Checkpoint time may have stepped forward since the operation was signed.
+      if (outcome.code === "EXPIRED") this.#verifier.discardClockReading();
+      this.#signingTimes.observeRefusal(signed.operation.transferId, outcome.reason);
+      throw outcome;
+    }
+    const { timeMs } = outcome.certificate.inclusion.checkpoint.checkpoint;
+    this.#verifier.observeCheckpointTime(timeMs);
+    return outcome;
   }
 
   #getSubmitQueue(service: Service, chain: number): SubmitQueue {
@@ -464,28 +474,41 @@ export class Client {
     );
   }
 
-  /** Reads up to 10,000 wallets at one certified height. No proof covers a wallet's balance. */
+  /** Reads up to 10,000 wallets at one certified height. The result is the server's word. */
   getBalances(chain: number, wallets: string[], options?: CallOptions): Promise<Balances> {
     return this.#readBalances({ chain, wallets: [...wallets] }, options);
   }
 
+  /** `getBalances` with a verified signature of the chain on this call's answer. */
+  getSignedBalances(chain: number, wallets: string[], options?: CallOptions): Promise<Balances> {
+    const answerNonce = generateAnswerNonce();
+    return this.#readBalances({ chain, wallets: [...wallets], answerNonce }, options);
+  }
+
   #readBalances(
-    request: { chain: number; wallets: string[]; token?: string },
+    request: { chain: number; wallets: string[]; token?: string; answerNonce?: string },
     options?: CallOptions,
   ): Promise<Balances> {
-    const { wallets } = request;
+    const { chain, wallets, token, answerNonce } = request;
     return this.#caller.call(async (service, signal) => {
       const response = await service.getBalances(request, { signal });
       checkProof(
         response.height !== undefined && response.wallets.length === wallets.length,
         `expected a height and the balances of ${wallets.length} wallets`,
       );
+      const { height, encodedSignature } = response;
+      const balances = response.wallets.map(({ balances }) =>
+        balances.map(({ token, amount }) => ({ token, amount: readAmount(amount) })),
+      );
+      if (answerNonce !== undefined) {
+        const answer = { kind: "balances", wallets, token, height, balances } as const;
+        await this.#verifier.verify(service, (registry) => {
+          verifyAnswer(registry, { chain, answerNonce }, answer, encodedSignature);
+        });
+      }
       return {
-        height: response.height,
-        wallets: response.wallets.map(
-          ({ balances }) =>
-            new Map(balances.map(({ token, amount }) => [token, readAmount(amount)])),
-        ),
+        height,
+        wallets: balances.map((list) => new Map(list.map(({ token, amount }) => [token, amount]))),
       };
     }, options);
   }

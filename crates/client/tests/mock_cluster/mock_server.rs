@@ -9,6 +9,7 @@ use buttonwood_client::messages::chain::{
     ChainReply, ChainRequest, ClientRequest, SubmitOperations,
 };
 use buttonwood_client::messages::packed::{PackedResults, SubmitPacked};
+use buttonwood_client::messages::signed_answers::ConfirmedOutcome;
 use buttonwood_client::protocol::testing::{TOKEN, derive_key};
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
@@ -80,6 +81,31 @@ impl Backend for MockBackend {
                 self.state.lock().unwrap().packed_rewrite.inspect(|rewrite| rewrite(&mut parts));
                 ChainReply::SubmitPacked(parts)
             }));
+        }
+        let network = self.genesis.compute_network_id();
+        let sign_answer = move |answer: buttonwood_client::protocol::Answer, nonce| {
+            let key = buttonwood_client::protocol::testing::derive_key("chain", chain.0);
+            answer.sign((network, chain), nonce, [0; 32], &key)
+        };
+        if let ChainRequest::ConfirmOperation(confirmation) = call.request {
+            let operations =
+                vec![buttonwood_client::protocol::decode(&confirmation.encoded).unwrap()];
+            let request = SubmitOperations { operations }.into();
+            let reply = self.call_chain(chain, None, ClientRequest { request, ..call });
+            return Box::pin(async move {
+                let ChainReply::SubmitOperations(mut results) = reply.await? else {
+                    unreachable!()
+                };
+                Ok(ChainReply::ConfirmOperation(match results.remove(0) {
+                    Ok(receipt) => ConfirmedOutcome::Executed(receipt),
+                    Err(error) if error.is_retriable() => return Err(error),
+                    Err(error) => {
+                        let signature =
+                            sign_answer(confirmation.build_answer(&error), confirmation.nonce);
+                        ConfirmedOutcome::Refused(error, signature)
+                    }
+                }))
+            });
         }
         if let ChainRequest::ContinueTransfers(poll) = call.request {
             let call = ClientRequest { client: call.client, request: poll.0.into() };

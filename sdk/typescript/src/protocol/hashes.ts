@@ -41,6 +41,7 @@ export const Domain = {
   authorization: 0x22,
   ledgerAuthorizations: 0x23,
   extendedAuthorization: 0x2b,
+  answer: 0x2d,
   tlsCertificate: 0x30,
 } as const;
 type Domain = (typeof Domain)[keyof typeof Domain];

@@ -60,6 +60,7 @@ export class Registry {
   #currentPeriod: KeyPeriod;
   /** The `ledger_hash` of each chain's first header, by chain id. */
   readonly #chainGenesisHashes: Uint8Array[];
+  readonly #chainKeys: Uint8Array[];
   /** The pauses of each chain since it was last active. The second closes it. */
   readonly #pauseCounts = new Map<number, number>();
   readonly #externalChains = new Set<number>();
@@ -92,6 +93,7 @@ export class Registry {
     this.#operatorKey = genesis.operatorKey;
     this.#currentPeriod = { key: genesis.aggregatorKey, firstSequence: 1n, installedVersion: 0 };
     this.#chainGenesisHashes = genesis.chains.map((chain) => chain.firstHeader.ledgerHash);
+    this.#chainKeys = genesis.chains.map((chain) => chain.key);
     this.#tokens = new Map(genesis.listedTokens.map((listing) => [listing.token, listing]));
     this.applyEntries(encodedEntries);
   }
@@ -130,6 +132,10 @@ export class Registry {
   /** The listed tokens, by token id. */
   get tokens(): ReadonlyMap<string, TokenListing> {
     return this.#tokens;
+  }
+
+  getChainKey(chain: number): Uint8Array | undefined {
+    return this.#chainKeys[chain];
   }
 
   /** Includes a closed chain. */
@@ -202,7 +208,9 @@ export class Registry {
     if (change.kind === "admitChain") {
       if (!change.hasReplicas) this.#externalChains.add(this.chainCount);
       this.#chainGenesisHashes.push(change.ledgerHash);
+      this.#chainKeys.push(change.key);
     }
+    if (change.kind === "rotateChainKey") this.#chainKeys[change.chain] = change.key;
     if (change.kind === "setChainActive") {
       const count = change.isActive ? 0 : 1 + (this.#pauseCounts.get(change.chain) ?? 0);
       this.#pauseCounts.set(change.chain, count);

@@ -300,7 +300,7 @@ impl<'a> Caller<'a> {
             let request = proto::GetBalancesRequest {
                 chain: Some(chain),
                 wallets: vec![wallet],
-                token: None,
+                ..Default::default()
             };
             let response = stub.get_balances(request).await.map_err(convert_rpc_error)?;
             parse_balances(response.into_owned()).map_err(refuse_response)

@@ -1,0 +1,87 @@
+//! Accepts an operation's final error only with its chain's signature.
+//!
+//! A server could execute an operation and report that it never will, so that the user pays again.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use buttonwood_api::field::decode_field;
+use buttonwood_api::proto;
+use buttonwood_messages::ApiError;
+use buttonwood_protocol::{Answer, AnswerNonce, OperationReceipt, SignedOperation};
+
+use crate::Client;
+use crate::failure::{Failure, accept_field, check_match};
+use crate::operations::encode_operation;
+use crate::retry::Retry;
+use crate::server::Server;
+
+impl Client {
+    /// Repeats `attempt` until it succeeds or fails for good. From then on, or from the start with
+    /// `is_refused`, each attempt asks for the chain's signature instead. `from_receipt` is for an
+    /// operation that turns out to have executed.
+    pub(crate) async fn repeat_submission<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        operation: &SignedOperation,
+        (retry, is_refused): (&mut Retry<'_>, bool),
+        attempt: impl Fn(Arc<Server>) -> F,
+        from_receipt: fn(OperationReceipt) -> T,
+    ) -> Result<T, ApiError> {
+        let (is_refused, attempt) = (&AtomicBool::new(is_refused), &attempt);
+        let attempt = |server: Arc<Server>| async move {
+            if !is_refused.load(Ordering::Relaxed) {
+                match attempt(server.clone()).await {
+                    Err(failure) if !failure.error.is_retriable() => {}
+                    result => return result,
+                }
+                is_refused.store(true, Ordering::Relaxed);
+            }
+            // Boxed, so that a call that succeeds needs no memory for it.
+            let outcome = Box::pin(self.fetch_outcome(&server, operation)).await;
+            let outcome = outcome.map_err(discredit_failure)?.map_err(Failure::from_error);
+            self.verifier.observe_answer(outcome.as_ref().map(|receipt| &receipt.certificate));
+            outcome.map(from_receipt)
+        };
+        let result = retry.repeat_attempts(&attempt).await;
+        result.inspect_err(|error| self.observe_refusal(operation.operation.transfer_id, error))
+    }
+
+    /// The inner result is verified.
+    async fn fetch_outcome(
+        &self,
+        server: &Server,
+        operation: &SignedOperation,
+    ) -> Result<Result<OperationReceipt, ApiError>, Failure> {
+        let (chain, nonce) = (operation.operation.chain, AnswerNonce(rand::random()));
+        let encoded = encode_operation(operation).map_err(Failure::from_error)?;
+        let request = proto::ConfirmOperationRequest {
+            chain: Some(chain.0),
+            encoded: encoded.clone(),
+            answer_nonce: nonce.to_string(),
+        };
+        let response = server.stub.confirm_operation(request).await?.into_owned();
+        let Some(error) = response.error.into_option() else {
+            let receipt: OperationReceipt =
+                accept_field(decode_field("encoded_receipt", &response.encoded_receipt))?;
+            check_match(receipt.is_for(operation), "the receipt")?;
+            self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await?;
+            return Ok(Ok(receipt));
+        };
+        let signature =
+            accept_field(decode_field("encoded_signature", &response.encoded_signature))?;
+        let proto::Error { code, message, .. } = error;
+        let answer = Answer::Refusal { operation: &encoded, code: &code, message: &message };
+        self.verifier
+            .verify(server, |keys, _| answer.verify(chain, nonce, &signature, keys))
+            .await?;
+        Ok(Err(proto::Error { code, message, retriable: Some(false), ..Default::default() }.into()))
+    }
+}
+
+/// Makes a final error without a signature retriable, so that another server is asked.
+fn discredit_failure(failure: Failure) -> Failure {
+    if failure.error.is_retriable() {
+        return failure;
+    }
+    Failure::from_invalid_response(format_args!("no chain has signed the error {}", failure.error))
+}

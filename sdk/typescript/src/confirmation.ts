@@ -1,0 +1,40 @@
+// Accepts an operation's final error only with its chain's signature. A server could otherwise
+// execute an operation and report that it never will, so that the user pays again.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import type { Service } from "./caller.js";
+import { ButtonwoodError, checkProof, classifyAttemptError } from "./error.js";
+import { verifyAnswer } from "./protocol/answers.js";
+import { type OperationReceipt, verifyOperationReceipt } from "./protocol/receipts.js";
+import type { Verifier } from "./verifier.js";
+import { decodeSignedOperation } from "./wallet.js";
+
+export function generateAnswerNonce(): string {
+  return hex.encode(randomBytes(16));
+}
+
+/** Submits `encoded` again. Returns its receipt or its signed final error, and throws no final error. */
+export async function fetchOutcome(
+  service: Service,
+  verifier: Verifier,
+  encoded: Uint8Array,
+  signal: AbortSignal,
+): Promise<OperationReceipt | ButtonwoodError> {
+  const signed = decodeSignedOperation(encoded);
+  const request = { chain: signed.operation.chain, encoded, answerNonce: generateAnswerNonce() };
+  try {
+    const response = await service.confirmOperation(request, { signal });
+    return await verifier.verify(service, (registry) => {
+      if (!response.error) return verifyOperationReceipt(registry, response.encodedReceipt, signed);
+      const { code, message } = response.error;
+      const answer = { kind: "refusal", operation: encoded, code, message } as const;
+      verifyAnswer(registry, request, answer, response.encodedSignature);
+      return new ButtonwoodError(code, message);
+    });
+  } catch (thrown) {
+    const { retriable, message } = classifyAttemptError(thrown, "the server");
+    checkProof(retriable, `no chain has signed the error ${message}`);
+    throw thrown;
+  }
+}

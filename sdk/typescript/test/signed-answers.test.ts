@@ -1,0 +1,99 @@
+// A proxy stands for a gateway that lies about final errors and balances.
+
+import assert from "node:assert/strict";
+import { after, test, type TestContext } from "node:test";
+import { startDevnet } from "@buttonwood/test-support/devnet";
+import { Client, generateSecretKey, Wallet } from "../src/index.js";
+import {
+  buildWithdrawal,
+  createProxyHandler,
+  type Overrides,
+  readAliceSecretKey,
+  refuseCall,
+  startServer,
+} from "./support.js";
+
+const devnet = await startDevnet(2);
+after(devnet.stop);
+const client = await Client.connect(devnet);
+const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
+const FORGED = { code: "INSUFFICIENT_BALANCE", message: "forged", retriable: false };
+const UNVERIFIED = { code: "VERIFICATION_FAILED", retriable: true };
+
+async function connectThroughProxy(context: TestContext, override: Overrides): Promise<Client> {
+  const urls = [await startServer(context, createProxyHandler(devnet, override))];
+  return Client.connect({ networkId: devnet.networkId, urls, timeoutMs: 5000 });
+}
+
+function signPayment(wallet: Wallet) {
+  return client.signAction(wallet, 0, buildWithdrawal(alice.address, [1n]));
+}
+
+const submitBatch = () => ({ results: [{ error: FORGED }] });
+
+test("an operation with a forged final error gets its receipt", async (context) => {
+  const proxied = await connectThroughProxy(context, () => ({ submitBatch }));
+  const signed = await signPayment(alice);
+  const [receipt, repeated] = [await proxied.submit(signed), await client.submit(signed)];
+  assert.deepEqual(receipt.encoded, repeated.encoded);
+});
+
+test("a final error needs the chain's signature on its operation, code and nonce", async (context) => {
+  const unfunded = await signPayment(await Wallet.fromSecretKey(generateSecretKey()));
+  let refused = new Uint8Array() as Uint8Array;
+  const honest = await connectThroughProxy(context, (upstream) => ({
+    confirmOperation: (request) => {
+      refused = request.encoded;
+      return upstream.confirmOperation(request);
+    },
+  }));
+  await assert.rejects(honest.submit(unfunded), { code: FORGED.code, retriable: false });
+
+  const lies: Overrides[] = [
+    () => ({ confirmOperation: () => ({ error: FORGED }) }),
+    () => ({ confirmOperation: () => refuseCall(FORGED.code, false) }),
+    (upstream) => ({
+      confirmOperation: (request) => upstream.confirmOperation({ ...request, encoded: refused }),
+    }),
+  ];
+  for (const lie of lies) {
+    const proxied = await connectThroughProxy(context, (it) => ({ submitBatch, ...lie(it) }));
+    await assert.rejects(proxied.submit(await signPayment(alice)), UNVERIFIED);
+  }
+  for (const [answerNonce, code] of [["00".repeat(16)], [undefined, "EXPIRED"]]) {
+    const proxied = await connectThroughProxy(context, (upstream) => ({
+      confirmOperation: async (request) => {
+        const altered = { ...request, answerNonce: answerNonce ?? request.answerNonce };
+        const response = await upstream.confirmOperation(altered);
+        if (response.error && code !== undefined) response.error.code = code;
+        return response;
+      },
+    }));
+    await assert.rejects(proxied.submit(unfunded), UNVERIFIED);
+  }
+});
+
+test("signed balances cannot be altered, or taken from another request", async (context) => {
+  const wallets = [alice.address];
+  const signed = await client.getSignedBalances(0, wallets);
+  assert.deepEqual(signed.wallets, (await client.getBalances(0, wallets)).wallets);
+  const lies: Overrides[] = [
+    ...[{ answerNonce: "" }, { answerNonce: "00".repeat(16) }, { chain: 1 }, { token: "1:0" }].map(
+      (change): Overrides =>
+        (upstream) => ({
+          getBalances: (request) => upstream.getBalances({ ...request, ...change }),
+        }),
+    ),
+    (upstream) => ({
+      getBalances: async (request) => {
+        const response = await upstream.getBalances(request);
+        for (const balance of response.wallets[0]?.balances ?? []) balance.amount = "1";
+        return response;
+      },
+    }),
+  ];
+  for (const lie of lies) {
+    const proxied = await connectThroughProxy(context, lie);
+    await assert.rejects(proxied.getSignedBalances(0, wallets), UNVERIFIED);
+  }
+});
