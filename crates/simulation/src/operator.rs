@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use buttonwood_deployment::{DeploymentError, HostAddresses, Operator, RegistryAdmin};
 use buttonwood_protocol::{
-    ChainId, CheckerId, GroupId, KeyHolder, NodeId, PublicKey, Quota, SecretKey, TokenId,
-    TokenListing,
+    Address, ChainId, CheckerId, GroupId, KeyHolder, NodeId, OutflowLimit, PublicKey, Quota,
+    SecretKey, TokenId, TokenListing,
 };
 use buttonwood_runtime::next_version::NEXT_FORMAT_VERSION;
 use buttonwood_runtime::simulation::MachineId;
@@ -32,6 +32,15 @@ pub enum OperatorCommand {
     SetChainQuota {
         chain: ChainId,
         quota: Quota,
+    },
+    SetOutflowLimit {
+        chain: ChainId,
+        token: TokenId,
+        limit: Option<OutflowLimit>,
+    },
+    ReplaceTokenAuthority {
+        chain: ChainId,
+        authority: Address,
     },
     /// Lists a token that need not exist.
     ListToken(TokenId),
@@ -84,6 +93,12 @@ impl OperatorCommand {
                 admin
                     .set_chain_quota(chain, quota.exits_per_second, Some(quota.burst_seconds))
                     .await
+            }
+            Self::SetOutflowLimit { chain, token, limit } => {
+                admin.set_outflow_limit(chain, token, limit).await
+            }
+            Self::ReplaceTokenAuthority { chain, authority } => {
+                admin.replace_token_authority(chain, authority, None).await
             }
             Self::ListToken(token) => {
                 admin.list_token(TokenListing::new_indivisible(token), true).await

@@ -1,10 +1,12 @@
-//! Submits a payout's unpaid batches, within its chain's exit quota.
+//! Submits a payout's unpaid batches, within its chain's exit quota and outflow limits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Action, ChainId, OperationReceipt, RegistryVersion, TransferId};
+use buttonwood_protocol::{
+    Action, Amount, ChainId, OperationReceipt, RegistryVersion, TokenId, TransferId,
+};
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
@@ -44,10 +46,26 @@ pub(super) enum PartSize {
 impl Payout {
     /// Returns the most exits that may be in flight, which is at least 1.
     pub(super) fn compute_exit_limit(&self) -> usize {
-        let quota = self.client.get_registry().get_chain(self.plan.source).map(|it| it.quota);
-        let mut quota = quota.unwrap_or_default();
+        let (registry, source) = (self.client.get_registry(), self.plan.source);
+        let mut quota = registry.get_chain(source).map(|it| it.quota).unwrap_or_default();
         quota.burst_seconds = quota.burst_seconds.min(MAX_QUOTA_WAIT_SECONDS);
-        quota.get_burst_exits().clamp(1, MAX_SUBMITTED_ROWS as u64) as usize
+        let burst_exits = quota.get_burst_exits().min(MAX_SUBMITTED_ROWS as u64) as usize;
+        let rules = registry.build_chain_rules(source, registry.get_version());
+        let row_limits = (rules.outflow_limits.iter())
+            .filter_map(|(&token, limit)| self.count_rows_within(token, limit.capacity));
+        row_limits.fold(burst_exits, usize::min).max(1)
+    }
+
+    /// Returns how many of the largest exits of `token` add up to at most `capacity`, unless all do.
+    fn count_rows_within(&self, token: TokenId, capacity: Amount) -> Option<usize> {
+        let exits = self.plan.payments.iter().filter(|it| it.destination != self.plan.source);
+        let mut amounts = Vec::from_iter(exits.filter(|it| it.token == token).map(|it| it.amount));
+        amounts.sort_unstable();
+        let mut remainder = Some(capacity);
+        amounts.iter().rev().position(|&amount| {
+            remainder = remainder.and_then(|remainder| remainder.checked_sub(amount));
+            remainder.is_none()
+        })
     }
 
     /// [`Self::submit_action`] for an id of which a concurrent run may have had a later signing refused.

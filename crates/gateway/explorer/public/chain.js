@@ -1,4 +1,4 @@
-// A chain's page: its live state, its balance tree and its epochs.
+// A chain's page: its live state, its epochs, its balance tree and its rules.
 
 /** @import { Chain } from "./summary.js" */
 import { callApi } from "./api.js";
@@ -12,6 +12,7 @@ import {
   createSection,
   createShortCode,
   createTable,
+  createWalletLink,
 } from "./dom.js";
 import { formatCount, formatDuration, formatRate, formatTime } from "./format.js";
 import { createLoadedView, createPagedView } from "./loading.js";
@@ -87,6 +88,33 @@ function createBalanceTree(chain, signal) {
 
 /**
  * @param {number} chain
+ * @param {AbortSignal} signal
+ */
+async function loadRules(chain, signal) {
+  const { tokenAuthority, outflowLimits = [] } = await callApi("GetChainRules", { chain }, signal);
+  await loadListings(outflowLimits, signal);
+  const rows = outflowLimits.map(({ token, capacity, refillPerSecond, available }) => [
+    describeToken(token),
+    ...[available, capacity, refillPerSecond].map((amount) => createAmount({ token, amount })),
+  ]);
+  return [
+    createElement("p", {}, "Token authority: ", createWalletLink(tokenAuthority, chain)),
+    rows.length === 0
+      ? createNote("This chain has no outflow limit.")
+      : createTable(
+          {
+            Token: "text",
+            "May leave now": "number",
+            Capacity: "number",
+            "Refill a second": "number",
+          },
+          rows,
+        ),
+  ];
+}
+
+/**
+ * @param {number} chain
  * @param {string | undefined} fromHeight
  * @param {AbortSignal} signal
  */
@@ -153,6 +181,10 @@ function createChainSections(chain, fromHeight, signal) {
       createLoadedView(signal, () => loadEpochs(chain, fromHeight, signal)),
     ),
     createSection("Balance tree", createBalanceTree(chain, signal)),
+    createSection(
+      "Authority and outflow limits",
+      createLoadedView(signal, () => loadRules(chain, signal)),
+    ),
     createSection("Statement", createStatementForm({ chain })),
   ];
 }

@@ -8,6 +8,7 @@ use buttonwood_protocol::{
     SignedOperation, TokenOperation,
 };
 
+use super::chain_rules::{exceeds_a_capacity, may_lack_authority};
 use super::model::{get_operation_key, list_debits};
 use super::records::has_failed_precondition;
 use super::{Model, Verdict, check_calls, ensure};
@@ -74,6 +75,12 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
         ErrorCode::PreconditionFailed => model
             .list_covering_signings(signed)
             .any(|(refused, height)| has_failed_precondition(model, refused, height)),
+        ErrorCode::OutflowLimitExceeded => model
+            .list_covering_signings(signed)
+            .any(|(refused, _)| exceeds_a_capacity(model, refused)),
+        ErrorCode::PermissionDenied => model
+            .list_covering_signings(signed)
+            .any(|(refused, _)| may_lack_authority(model, refused)),
         ErrorCode::UpgradeRequired => {
             model.list_covering_signings(signed).any(|(refused, height)| {
                 let epoch = model.get_epoch(call.chain, height);

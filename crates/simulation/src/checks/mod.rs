@@ -2,6 +2,7 @@
 
 mod answers;
 mod certificates;
+mod chain_rules;
 mod ledger;
 mod model;
 mod records;
@@ -38,6 +39,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("heights in order", certificates::check_read_heights),
     ("checkpoints in order", certificates::check_read_sequences),
     ("never over quota", certificates::check_quota),
+    ("limits and authorities bind", chain_rules::check_chain_rules),
     ("one credit a position", ledger::check_credits),
     ("acknowledged claims stay claimed", statuses::check_claim_statuses),
     ("operation statuses move forward", statuses::check_operation_statuses),

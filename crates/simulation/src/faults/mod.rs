@@ -63,6 +63,8 @@ const FAULTS: &[(&str, usize, Inject)] = &[
     ("outage of minutes", 1, |injector| injector.stop_network_for_minutes()),
     ("chain paused or closed in the registry", 1, |injector| injector.pause_chain()),
     ("quota change", 1, |injector| injector.change_quota()),
+    ("outflow limit", 1, |injector| injector.limit_outflow()),
+    ("replaced token authority", 1, |injector| injector.replace_token_authority()),
     ("token listing", 1, |injector| injector.list_token()),
     ("checker change", 1, |injector| injector.change_checkers()),
     ("forged claim before a key rotation", 1, |injector| injector.forge_claim()),

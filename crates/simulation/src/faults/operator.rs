@@ -5,13 +5,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use buttonwood_protocol::testing::derive_key;
-use buttonwood_protocol::{ChainId, CheckerId, KeyHolder, NodeId, Quota, SecretKey, TokenId};
+use buttonwood_protocol::{
+    Amount, ChainId, CheckerId, KeyHolder, NodeId, OutflowLimit, Quota, SecretKey, TokenId,
+};
 use buttonwood_runtime::simulation::Failure;
 use rand::RngExt;
 
 use super::FaultInjector;
 use crate::configuration::choose;
-use crate::{OperatorCommand, Task};
+use crate::{OperatorCommand, Task, get_token};
 
 /// About the round trips of one command.
 const MAX_ROUND_TRIPS_BEFORE_KILL: u64 = 16;
@@ -112,6 +114,36 @@ impl FaultInjector<'_> {
         self.schedule_undo(move |injector| {
             injector.operator.queue.push_back(build_command(original))
         });
+    }
+
+    /// The limit is about one withdrawal of the workload, and ends or is raised later.
+    pub(super) fn limit_outflow(&mut self) {
+        let (chain, token) = (self.draw_chain(), get_token(self.draw_chain()));
+        let limit = OutflowLimit {
+            capacity: Amount(choose(&mut self.random, &[0, 80, 300])),
+            refill_per_second: Amount(choose(&mut self.random, &[0, 7, 100])),
+        };
+        let raised =
+            OutflowLimit { capacity: Amount(u128::MAX), refill_per_second: Amount(1 << 30) };
+        let last_limit = choose(&mut self.random, &[None, Some(raised)]);
+        let build_command = move |limit| OperatorCommand::SetOutflowLimit { chain, token, limit };
+        self.operator
+            .queue
+            .extend([OperatorCommand::UpgradeChain(chain), build_command(Some(limit))]);
+        self.schedule_undo(move |injector| {
+            injector.operator.queue.push_back(build_command(last_limit))
+        });
+    }
+
+    /// Takes the authority from the wallet that mints, and returns it later.
+    pub(super) fn replace_token_authority(&mut self) {
+        let chain = self.draw_chain();
+        let [original, other] = [0, 1].map(|index| {
+            let authority = self.cluster.network.wallets[index];
+            OperatorCommand::ReplaceTokenAuthority { chain, authority }
+        });
+        self.operator.queue.extend([OperatorCommand::UpgradeChain(chain), other]);
+        self.schedule_undo(move |injector| injector.operator.queue.push_back(original));
     }
 
     pub(super) fn list_token(&mut self) {

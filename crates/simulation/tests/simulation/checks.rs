@@ -8,7 +8,8 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::statement::{GetStatement, StatementProgress};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    CertifiedEpoch, Height, NodeId, RecordGuard, RecordKey, RecordRunId, SignedOperation,
+    Amount, CertifiedEpoch, Height, NodeId, OutflowLimit, RecordGuard, RecordKey, RecordRunId,
+    RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion, SignedOperation,
 };
 use buttonwood_simulation::checks::{list_invariants, list_violations};
 use buttonwood_simulation::{
@@ -53,6 +54,25 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
     let resubmission =
         buttonwood_messages::chain::SubmitOperations { operations: vec![signed.clone()] };
     match invariant {
+        "limits and authorities bind" => {
+            let version = RegistryVersion(outcome.registry_entries.len() as u32 + 1);
+            let epoch = find_epoch(outcome, |epoch| {
+                epoch.certificate.header.exit_count > 0 && epoch.certificate.header.claim_count == 0
+            });
+            epoch.certificate.header.registry_version = version;
+            let change = RegistryChange::SetOutflowLimit {
+                chain: epoch.certificate.header.chain,
+                token: epoch.record.witness.input.withdrawals[0].payment.token,
+                limit: Some(OutflowLimit {
+                    capacity: Amount::ZERO,
+                    refill_per_second: Amount::ZERO,
+                }),
+            };
+            let key = buttonwood_protocol::testing::derive_key("operator", 0);
+            let update =
+                RegistryUpdate::sign(version, change, outcome.genesis.compute_network_id(), &key);
+            outcome.registry_entries.push(RegistryEntry { update, retirement: None });
+        }
         "records and guards match the model" => {
             let epoch = find_epoch(outcome, |epoch| !epoch.record.operations.is_empty());
             let guard = RecordGuard { key: RecordKey([9; 16]), run_id: RecordRunId([9; 16]) };

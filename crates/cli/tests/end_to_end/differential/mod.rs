@@ -2,6 +2,7 @@
 //! epochs and on mutations of them.
 
 mod cases;
+mod chain_rules;
 mod history;
 
 use std::fs;
