@@ -208,6 +208,8 @@ tests:
       - { series: 'buttonwood_node_is_ready{instance="d"}', values: 1x5 0 }
       - { series: 'buttonwood_api_tls_reload_failed{instance="e"}', values: 1x6 }
       - { series: 'buttonwood_api_tls_reload_failed{instance="f"}', values: 0x5 1 }
+      - { series: 'buttonwood_api_keys_reload_failed{instance="g"}', values: 1x6 }
+      - { series: 'buttonwood_api_keys_reload_failed{instance="h"}', values: 0x5 1 }
     alert_rule_test:
       - alertname: NodeDown
         eval_time: 6m
@@ -229,6 +231,13 @@ tests:
           - exp_labels: { severity: warning, instance: e }
             exp_annotations:
               summary: e cannot use its new TLS files.
+              runbook: docs/runbooks/gateway-failing.md
+      - alertname: ApiKeysReloadFailed
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: g }
+            exp_annotations:
+              summary: g refuses API keys that it cannot read.
               runbook: docs/runbooks/gateway-failing.md
 
   - name: a failing object store alerts once for the network, and a damaged object at once

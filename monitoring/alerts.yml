@@ -201,3 +201,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its new TLS files."
           runbook: docs/runbooks/gateway-failing.md
+
+      - alert: ApiKeysReloadFailed
+        expr: buttonwood_api_keys_reload_failed == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses API keys that it cannot read."
+          runbook: docs/runbooks/gateway-failing.md

@@ -1,6 +1,7 @@
 //! The public API: the `buttonwood.v1` protobuf schema, and conversions between its messages and
 //! domain types. `docs/api.md` is the reference.
 
+mod api_key;
 mod chain_rules;
 mod error;
 pub mod field;
@@ -15,6 +16,7 @@ mod statement;
 mod transfer_status;
 mod wallet_record;
 
+pub use api_key::{ApiKey, ApiKeyEntry, KeyScope, parse_api_keys};
 pub use error::{convert_connect_error, read_connect_error, to_connect_error};
 pub use health::{ChainProblem, NetworkHealth, ProblemKind, ReplicaReports};
 pub use network::{CLIENT_PROTOCOL_VERSION, NetworkInfo, check_protocol_version};

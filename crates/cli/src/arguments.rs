@@ -33,6 +33,9 @@ pub struct GlobalOptions {
     /// The PEM certificates that an https URL must chain to [default: the system's]
     #[arg(long, global = true, env = "BUTTONWOOD_CA_FILE", value_name = "FILE")]
     pub ca_file: Option<PathBuf>,
+    /// A file that holds the API key, for gateways that need one [default: $BUTTONWOOD_API_KEY]
+    #[arg(long, global = true, env = "BUTTONWOOD_API_KEY_FILE", value_name = "FILE")]
+    pub api_key_file: Option<PathBuf>,
     /// The devnet's directory [default: .devnet]
     #[arg(long, global = true, env = "BUTTONWOOD_DEVNET", value_name = "DIRECTORY")]
     pub devnet: Option<PathBuf>,
@@ -106,6 +109,8 @@ pub enum Command {
     Member(crate::member::MemberArguments),
     /// Give a chain's, a checker's or the aggregator's nodes their next signing key
     AddKey(crate::operator::AddKeyArguments),
+    /// Print a new API key for a chain's clients or an auditor, and add its hash to the gateways' file
+    AddApiKey(crate::api_keys::AddApiKeyArguments),
     /// Consent with a chain's key to `operator replace-token-authority` as the registry's next change
     SignTokenAuthority(crate::chain_rules::AuthorityArguments),
     #[command(flatten)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_client::api_keys::ApiKey;
 use buttonwood_client::{Client, ClientSettings, ErrorCode, RetryPolicy, TrustRoots};
 use buttonwood_deployment::{Deployment, read_text_file};
 use buttonwood_protocol::{NetworkId, Registry};
@@ -61,7 +62,18 @@ pub async fn connect(options: &GlobalOptions) -> Result<Client, Failure> {
     let (urls, expected_network) = find_servers(options)?;
     let retry = RetryPolicy::from_deadline(options.get_timeout());
     let trust_roots = add_known_registry(read_trust_roots(options)?, options)?;
-    Ok(Client::connect(&urls, ClientSettings { expected_network, retry, trust_roots }).await?)
+    let api_key = read_api_key(options)?;
+    Ok(Client::connect(&urls, ClientSettings { expected_network, retry, trust_roots, api_key })
+        .await?)
+}
+
+/// No option takes the key itself, because other users can read a process's arguments.
+fn read_api_key(options: &GlobalOptions) -> Result<Option<ApiKey>, Failure> {
+    let text = match &options.api_key_file {
+        Some(path) => Some(read_text_file(path)?),
+        None => std::env::var("BUTTONWOOD_API_KEY").ok().filter(|text| !text.is_empty()),
+    };
+    Ok(text.map(|text| text.parse()).transpose()?)
 }
 
 /// Adds the registry of the deployment that names the command's servers or network, if one does.

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod amounts;
+mod api_keys;
 mod archive_status;
 mod arguments;
 mod audit;
@@ -85,6 +86,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Operator(arguments) => run_parallel(operator::run_command(arguments, options)),
         Command::Member(arguments) => run_async(member::run_command(arguments, options)),
         Command::AddKey(arguments) => operator::add_key(arguments, options),
+        Command::AddApiKey(arguments) => api_keys::add_api_key(arguments),
         Command::SignTokenAuthority(arguments) => {
             run_async(chain_rules::sign_token_authority(arguments, options))
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_api::ApiKey;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Genesis, NetworkId, Registry, is_loopback};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -28,6 +29,8 @@ pub struct ClientSettings {
     pub expected_network: Option<NetworkId>,
     pub retry: RetryPolicy,
     pub trust_roots: TrustRoots,
+    /// For gateways that have an `api_keys_file`. Every server gets it, so use `https` URLs.
+    pub api_key: Option<ApiKey>,
 }
 
 /// Clones share one HTTP/2 connection for each server in use.
@@ -47,7 +50,8 @@ impl Client {
         urls: &[impl AsRef<str>],
         settings: ClientSettings,
     ) -> Result<Self, ApiError> {
-        let trust_roots = settings.trust_roots.with_network(settings.expected_network);
+        let trust_roots =
+            settings.trust_roots.with_identity(settings.expected_network, settings.api_key);
         let (nearby_urls, distant_urls) = partition_by_distance(urls, &trust_roots).await?;
         let routes = Arc::new(Routes::new(&[nearby_urls, distant_urls].concat(), trust_roots)?);
         let remote_server =

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use buttonwood_api::NETWORK_HEADER;
 use buttonwood_api::limits::MAX_RESPONSE_BYTES;
-use buttonwood_protocol::NetworkId;
 use buttonwood_runtime::shorten_retransmission_timeout;
 use connectrpc::client::{ClientConfig, Http2Connection};
 use connectrpc::http::Uri;
@@ -106,9 +105,9 @@ pub(crate) async fn connect_with_tls(
     Ok((connect(build_config(store)).await?, Some(pin)))
 }
 
-/// Returns a stub that connects on first use, and again after a failure. A server of another
-/// network than `network` refuses its requests.
-pub(crate) fn build_stub<C>(uri: &Uri, network: Option<NetworkId>, connector: C) -> Stub
+/// Returns a stub that connects on first use, and again after a failure. Its requests have the
+/// network id and the API key of `trust_roots`, which is `None` for a server that is not verified.
+pub(crate) fn build_stub<C>(uri: &Uri, trust_roots: Option<&TrustRoots>, connector: C) -> Stub
 where
     C: Service<Uri, Error: Into<BoxError>, Future: Send> + Clone + Send + Sync + 'static,
     C::Response: hyper::rt::Read + hyper::rt::Write + Send + Unpin + 'static,
@@ -126,8 +125,11 @@ where
         .lazy_with_connector(connector, uri.clone());
     let mut config =
         ClientConfig::new(uri.clone()).with_default_max_message_size(MAX_RESPONSE_BYTES);
-    if let Some(network) = network {
+    if let Some(network) = trust_roots.and_then(|it| it.expected_network) {
         config = config.with_default_header(NETWORK_HEADER, network.to_string());
+    }
+    if let Some(key) = trust_roots.and_then(|it| it.api_key.as_ref()) {
+        config = config.with_default_header("authorization", key.to_authorization());
     }
     Stub::new(connection.shared(MAX_QUEUED_CALLS), config)
 }

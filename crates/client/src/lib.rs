@@ -84,3 +84,8 @@ pub use submitter::{Submitter, UnverifiedReply};
 pub use transfer_stream::TransferStream;
 pub use trust_roots::TrustRoots;
 pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};
+
+/// A gateway's API keys, and the file that lists them.
+pub mod api_keys {
+    pub use buttonwood_api::{ApiKey, ApiKeyEntry, KeyScope, parse_api_keys};
+}

@@ -35,7 +35,8 @@ impl TrustRoots {
         urls: &[impl AsRef<str>],
         network: NetworkId,
     ) -> Result<Vec<Vec<u8>>, ApiError> {
-        let (trust_roots, mut responses) = (self.clone().with_network(Some(network)), Vec::new());
+        let trust_roots = self.clone().with_identity(Some(network), None);
+        let mut responses = Vec::new();
         for url in urls.iter().map(AsRef::as_ref) {
             let uri = parse_url(url)?;
             if uri.scheme_str() != Some("https") {

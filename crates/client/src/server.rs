@@ -3,7 +3,6 @@
 use buttonwood_api::field::refuse_field;
 use buttonwood_api::proto::ButtonwoodClient;
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::NetworkId;
 use connectrpc::client::SharedHttp2Connection;
 use connectrpc::http::Uri;
 use connectrpc::http::uri::{Authority, Scheme};
@@ -59,7 +58,7 @@ pub(crate) fn parse_url(url: &str) -> Result<Uri, ApiError> {
 /// connections fail when `detector` finds the server silent.
 fn build_abortable_stub<C, S>(
     uri: &Uri,
-    network: Option<NetworkId>,
+    trust_roots: &TrustRoots,
     connector: C,
     silent_until: watch::Receiver<Instant>,
     detector: Arc<SilenceDetector>,
@@ -87,7 +86,7 @@ where
         }
         .boxed()
     };
-    build_stub(uri, network, connector.map_future(abort_if_silent))
+    build_stub(uri, Some(trust_roots), connector.map_future(abort_if_silent))
 }
 
 impl Server {
@@ -101,17 +100,16 @@ impl Server {
         let address = format!("{host}:{port}");
         let is_tls = uri.scheme() == Some(&Scheme::HTTPS);
         let silent_until = watch::Sender::new(Instant::now());
-        let network = trust_roots.expected_network;
         Ok(Arc::new_cyclic(|server| {
             let detector =
                 SilenceDetector::new(server.clone(), known_servers.clone(), trust_roots.clone());
             let stub = if is_tls {
-                let trust_roots = trust_roots.clone();
+                let owned_roots = trust_roots.clone();
                 let connector =
-                    tower::service_fn(move |uri| connect_with_tls(uri, trust_roots.clone()));
+                    tower::service_fn(move |uri| connect_with_tls(uri, owned_roots.clone()));
                 build_abortable_stub(
                     &uri,
-                    network,
+                    trust_roots,
                     connector,
                     silent_until.subscribe(),
                     detector.clone(),
@@ -119,7 +117,7 @@ impl Server {
             } else {
                 build_abortable_stub(
                     &uri,
-                    network,
+                    trust_roots,
                     build_plain_connector().map_response(|stream| (stream, None)),
                     silent_until.subscribe(),
                     detector.clone(),

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use buttonwood_api::NetworkInfo;
 use buttonwood_api::field::refuse_field;
+use buttonwood_api::{ApiKey, NetworkInfo};
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{Genesis, NetworkId, Registry, RegistryVersion};
 use rustls::pki_types::CertificateDer;
@@ -23,6 +23,8 @@ pub struct TrustRoots {
     /// Whether nothing but `config` is trusted.
     pub(crate) is_exclusive: bool,
     pub(crate) expected_network: Option<NetworkId>,
+    /// Sent to each server that is trusted.
+    pub(crate) api_key: Option<ApiKey>,
     known_network: Option<Arc<NetworkInfo>>,
     /// Set once the client has connected. Its registry may have rotations that a server withholds.
     pub(crate) verifier: Arc<OnceLock<Arc<Verifier>>>,
@@ -79,8 +81,12 @@ impl TrustRoots {
         }
     }
 
-    pub(crate) fn with_network(self, expected_network: Option<NetworkId>) -> Self {
-        Self { expected_network, verifier: Arc::default(), ..self }
+    pub(crate) fn with_identity(
+        self,
+        expected_network: Option<NetworkId>,
+        api_key: Option<ApiKey>,
+    ) -> Self {
+        Self { expected_network, api_key, verifier: Arc::default(), ..self }
     }
 
     pub(crate) fn get_config(&self) -> &ClientConfig {

@@ -88,7 +88,9 @@ async fn main() -> Result<()> {
     let seed = std::fs::read_to_string(&key_file).with_context(describe_key)?;
     let seed = FromHex::from_hex(seed.trim_start_matches('\u{feff}').trim());
     let key = SecretKey::from_seed(seed.with_context(describe_key)?);
-    let settings = ClientSettings { expected_network: Some(network), ..ClientSettings::default() };
+    let api_key = std::env::var("BUTTONWOOD_API_KEY").ok().map(|key| key.parse()).transpose()?;
+    let settings =
+        ClientSettings { expected_network: Some(network), api_key, ..ClientSettings::default() };
     let client = Client::connect(&url, settings).await?;
     let mut chain = Chain::new(client, chain, key, Journal::open(&data_directory)?)?;
     match command {

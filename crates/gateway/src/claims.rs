@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
+use crate::access::{Scope, report_denial};
 use crate::admission::{CallKind, Permit};
 use crate::gateway::{CallResult, Gateway, WINDOWED_CALL_TIMEOUT, refuse_reply};
 
@@ -74,6 +75,7 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::GetClaimProofRequest,
+        scope: &Scope,
     ) -> CallResult<proto::GetClaimProofResponse> {
         let source = parse_chain("source", request.source)?;
         let position = Position(require_field("position", request.position)?);
@@ -82,6 +84,9 @@ impl Gateway {
         let exit_root_height = parse_optional_height("exit_root_height", request.exit_root_height)?;
         let call = GetClaimProof { position, max_exit_count, exit_root_height };
         let proof = self.call_chain(client, source, max_exit_count as usize, call).await?;
+        if !scope.contains(source) && !scope.contains(proof.bundle.destination) {
+            return Err(report_denial(scope).into());
+        }
         Ok(proto::GetClaimProofResponse {
             proof: encode_field(&proof.bundle),
             destination: Some(proof.bundle.destination.0),

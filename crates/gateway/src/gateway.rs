@@ -15,6 +15,7 @@ use buttonwood_transport::Directory;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::access::AccessControl;
 use crate::admission::{Admission, CallKind, Permit};
 use crate::chain_search::Searches;
 use crate::chain_streams::{ChainStreams, Lane};
@@ -39,6 +40,7 @@ pub(crate) type CallResult<T> = Result<T, proto::Error>;
 
 pub(crate) struct Gateway {
     pub backend: Arc<dyn Backend>,
+    pub access: Arc<AccessControl>,
     pub admission: Admission,
     pub streams: ChainStreams,
     pub credits: Credits,
@@ -65,9 +67,11 @@ pub(crate) fn refuse_reply(chain: ChainId) -> proto::Error {
 
 impl Gateway {
     pub fn new(backend: Arc<dyn Backend>, settings: GatewaySettings) -> Arc<Self> {
+        let access = AccessControl::new(settings.api_keys_file.is_some());
         let admission = Admission::new(settings);
         Arc::new_cyclic(|gateway| Self {
             backend,
+            access,
             admission,
             streams: ChainStreams::new(gateway.clone()),
             credits: Credits::default(),

@@ -50,7 +50,9 @@ pub(crate) async fn handle_request(
     let headers = request.headers().clone();
     let build_refusal = |error: ConnectError| error.into_http_response(&headers);
     let client = match peer.admit_request(&headers) {
-        Ok(client) => client,
+        Ok(client) => {
+            Client { credential: server.gateway.access.read_credential(&headers), ..client }
+        }
         Err(error) => {
             server.count_refusal("requests_per_second_per_client");
             return Ok(build_refusal(to_connect_error(error.into()))
@@ -63,7 +65,8 @@ pub(crate) async fn handle_request(
     let account = if is_subscription { &client.subscription_bytes } else { &client.response_bytes };
     let track_body = |body| ResponseBody::new(body, account.clone()).boxed_unsync();
     if let Some(page) =
-        explorer::serve_request(&server, request.method(), request.uri().path()).await
+        explorer::serve_request(&server, request.method(), request.uri().path(), client.credential)
+            .await
     {
         return Ok(page.map(|body| track_body(Full::new(body).boxed_unsync())));
     }

@@ -1,6 +1,7 @@
 //! The public API's server. A gateway routes each call to its chain's sequencer; a chain replica
 //! serves the same API for its own chain.
 
+mod access;
 mod admission;
 mod backend;
 mod batch_receipts;
@@ -128,7 +129,11 @@ async fn start_server(
         Some((chain, call)) => NodeBackend::new_local(context, chain, call),
         None => NodeBackend::new_routed(context),
     };
+    let api_keys_file = settings.api_keys_file.clone();
     let server = ApiServer::new(Arc::new(backend), settings, tls, is_replica);
+    if let Some(path) = api_keys_file {
+        server.gateway.access.follow_file(path, host).map_err(ApiStartError::Settings)?;
+    }
     if let Some(certificate) = certificate {
         server.gateway.tls_certificate.get_or_init(|| certificate);
     }

@@ -14,6 +14,7 @@ use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{Action, Address, ChainId, ClaimMode, Height, Output, TokenId};
 use parking_lot::Mutex;
 
+use crate::access::Scope;
 use crate::chain_search::{MAX_PAGE_CHAINS, Search};
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 use crate::search_cursor::SearchCursor;
@@ -26,6 +27,7 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::FindTransfersRequest,
+        scope: &Scope,
     ) -> CallResult<proto::FindTransfersResponse> {
         let transfer_id = parse_text("transfer_id", &request.transfer_id)?;
         let max_count = parse_page_size(request.page_size)?;
@@ -37,6 +39,9 @@ impl Gateway {
             concurrency: MAX_PAGE_CHAINS,
         };
         let list_senders = |source: ChainId, after| async move {
+            if !scope.contains(source) {
+                return Ok(CursorPage { items: Vec::new(), next: None });
+            }
             let call = ListSenders { transfer_id, after, max_count };
             let senders = self.call_chain(client, source, max_count as usize / 8, call).await?;
             // For height 0 or a repeated cursor, a client discards the page with the other chains' matches.
@@ -118,6 +123,7 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::FindWalletRequest,
+        scope: &Scope,
     ) -> CallResult<proto::FindWalletResponse> {
         let wallet = parse_address("wallet", &request.wallet)?;
         let search = Search {
@@ -132,6 +138,9 @@ impl Gateway {
         let incoming_chains = &Mutex::new(BTreeSet::new());
         let partial_sources = &Mutex::new(BTreeSet::new());
         let check_chain = |chain: ChainId, cursor: Option<(u8, DestinationCursor)>| async move {
+            if !scope.contains(chain) {
+                return Ok(CursorPage { items: Vec::new(), next: None });
+            }
             let (page_index, start) =
                 cursor.map_or((0, None), |(index, start)| (index, Some(start)));
             let ExitDestinations { chains: destinations, next, is_partial } =

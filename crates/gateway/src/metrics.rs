@@ -79,6 +79,9 @@ impl Monitored for ApiServer {
                 tls.has_reload_error().into(),
             );
         }
+        let help = "1 while api_keys_file is unreadable, or has an invalid line";
+        let has_error = self.gateway.access.has_reload_error();
+        scrape.add_gauge("buttonwood_api_keys_reload_failed", help, has_error.into());
         Box::pin(async {})
     }
 

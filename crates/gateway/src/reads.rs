@@ -1,6 +1,5 @@
 //! The calls that read one chain: balances, certificates, epochs, genesis and replica status.
 
-use buttonwood_messages::signed_answers::{GetSignedBalances};
 use buttonwood_api::field::{
     check_length, encode_field, parse_address, parse_chain, parse_height, parse_max_count,
     parse_optional_height, parse_text, refuse_field,
@@ -13,6 +12,7 @@ use buttonwood_messages::chain::{
     ReadEpochs,
 };
 use buttonwood_messages::listing::ListBalances;
+use buttonwood_messages::signed_answers::GetSignedBalances;
 use buttonwood_protocol::{Amount, ChainId, ProtocolVersion, REPLICA_COUNT, TokenId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

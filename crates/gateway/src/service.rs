@@ -13,6 +13,7 @@ use connectrpc::{
 };
 use futures::{StreamExt, TryStreamExt};
 
+use crate::access::{AccessRule, Scope};
 use crate::clients::{Client, QueueTime, Reservation};
 use crate::deadlines::{Deadlines, TimedRequest};
 use crate::decoded_size;
@@ -79,8 +80,18 @@ fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
         .map_err(|error| to_connect_error(error.into()))
 }
 
-fn get_client(context: &RequestContext) -> &Client {
-    context.extensions().get().expect("every request is tagged with its client")
+impl ApiService {
+    /// Returns the client of a request that its API key allows, and the chains that it may read.
+    fn authorize_call<'a>(
+        &self,
+        context: &'a RequestContext,
+        request: &impl AccessRule,
+    ) -> Result<(&'a Client, Scope), ConnectError> {
+        let client: &Client =
+            context.extensions().get().expect("every request is tagged with its client");
+        let scope = self.0.access.authorize_request(client.credential, request);
+        Ok((client, scope.map_err(|error| to_connect_error(error.into()))?))
+    }
 }
 
 fn compute_deadlines(timeout_ms: Option<u32>, context: &RequestContext) -> Deadlines {
@@ -95,18 +106,20 @@ fn reserve_bytes(client: &Client, byte_count: usize) -> Result<Reservation, Conn
 }
 
 /// A request with long lists names the function of [`decoded_size`] that measures them. A handler
-/// that is followed by `(deadlines)` also gets those.
+/// that is followed by `(deadlines)` also gets those, and one with `[scope]` that of the API key.
 macro_rules! forward_unary_calls {
-    ($($method:ident($request:ident) -> $response:ident = $handler:ident $(($deadlines:ident))? $(, $measure:ident)?;)*) => {$(
+    ($($method:ident($request:ident) -> $response:ident = $handler:ident $(($deadlines:ident))? $([$scope:ident])? $(, $measure:ident)?;)*) => {$(
         async fn $method(
             &self,
             context: RequestContext,
             request: ServiceRequest<'_, proto::$request>,
         ) -> ServiceResult<proto::$response> {
-            let (client, request) = (get_client(&context), request.to_owned_message());
+            let request = request.to_owned_message();
+            let (client, _scope) = self.authorize_call(&context, &request)?;
+            $(let $scope = &_scope;)?
             $(let _reservation = reserve_bytes(client, decoded_size::$measure(&request))?;)?
             $(let $deadlines = compute_deadlines(request.get_timeout_ms(), &context);)?
-            let response = self.0.$handler(client.id, request $(, $deadlines)?).await;
+            let response = self.0.$handler(client.id, request $(, $deadlines)? $(, $scope)?).await;
             response.map(Response::new).map_err(to_connect_error)
         }
     )*};
@@ -119,11 +132,17 @@ macro_rules! forward_subscriptions {
             context: RequestContext,
             request: ServiceRequest<'_, proto::SubscribeRequest>,
         ) -> ServiceResult<ServiceStream<EncodedPage>> {
-            let (client, request) = (get_client(&context).clone(), request.to_owned_message());
+            let request = request.to_owned_message();
+            let client = self.authorize_call(&context, &request)?.0.clone();
+            let (access, credential, rule) = (self.0.access.clone(), client.credential, request.clone());
             let protocol = Protocol::detect(context.headers());
             let format = protocol.map_or(CodecFormat::Proto, |protocol| protocol.codec_format);
             let responses = self.0.clone().subscribe(client, TransferKind::$kind, request, format);
-            Ok(Response::stream(responses.map_err(to_connect_error)?.map_err(to_connect_error)))
+            let responses = responses.map_err(to_connect_error)?.map(move |page| {
+                access.authorize_request(credential, &rule)?;
+                page
+            });
+            Ok(Response::stream(responses.map_err(to_connect_error)))
         }
     )*};
 }
@@ -135,12 +154,14 @@ macro_rules! forward_streams {
             context: RequestContext,
             requests: InboundStream<proto::$request>,
         ) -> ServiceResult<ServiceStream<proto::$response>> {
-            let requests = requests.map(|request| {
-                request
-                    .map(|request| request.to_owned_message())
-                    .map_err(|error| convert_connect_error(&error))
+            let (client, _) = self.authorize_call(&context, &proto::$request::default())?;
+            let (access, credential) = (self.0.access.clone(), client.credential);
+            let requests = requests.map(move |request| {
+                let request = request.map_err(|error| convert_connect_error(&error))?.to_owned_message();
+                access.authorize_request(credential, &request)?;
+                Ok(request)
             });
-            let responses = self.0.clone().$method(get_client(&context).id, requests);
+            let responses = self.0.clone().$method(client.id, requests);
             Ok(Response::stream(responses.map_err(to_connect_error)))
         }
     )*};
@@ -156,7 +177,8 @@ impl proto::Buttonwood for ApiService {
         submit(Operation) -> SubmitResponse = submit(deadlines), measure_operation;
         submit_batch(SubmitBatchRequest) -> SubmitBatchResponse
             = submit_batch(deadlines), measure_operations;
-        get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof;
+        confirm_operation(ConfirmOperationRequest) -> ConfirmOperationResponse = confirm_operation;
+        get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof[scope];
         claim(ClaimRequest) -> ClaimResponse = claim;
         claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch, measure_claims;
         is_claimed(IsClaimedRequest) -> IsClaimedResponse = poll_claim(deadlines);
@@ -182,9 +204,9 @@ impl proto::Buttonwood for ApiService {
             = list_statement_entries;
         list_unclaimed_transfers(ListUnclaimedTransfersRequest) -> ListUnclaimedTransfersResponse
             = list_unclaimed_transfers;
-        find_transfers(FindTransfersRequest) -> FindTransfersResponse = find_transfers;
+        find_transfers(FindTransfersRequest) -> FindTransfersResponse = find_transfers[scope];
         get_payments(GetPaymentsRequest) -> GetPaymentsResponse = get_payments;
-        find_wallet(FindWalletRequest) -> FindWalletResponse = find_wallet;
+        find_wallet(FindWalletRequest) -> FindWalletResponse = find_wallet[scope];
         list_certificates(ListCertificatesRequest) -> ListCertificatesResponse = list_certificates;
         get_balance_tree(GetBalanceTreeRequest) -> GetBalanceTreeResponse = get_balance_tree;
         get_claim_policy(GetClaimPolicyRequest) -> ClaimPolicyResponse = get_claim_policy;
@@ -220,7 +242,8 @@ impl proto::Buttonwood for ApiService {
         context: RequestContext,
         request: ServiceRequest<'_, proto::WaitForCreditsRequest>,
     ) -> ServiceResult<ServiceStream<proto::WaitForCreditsResponse>> {
-        let (client, request) = (get_client(&context).id, request.to_owned_message());
+        let request = request.to_owned_message();
+        let client = self.authorize_call(&context, &request)?.0.id;
         let deadlines = compute_deadlines(request.timeout_ms, &context);
         let responses = self.0.clone().wait_for_credits(client, request, deadlines);
         Ok(Response::stream(responses.map_err(to_connect_error)?.map(Ok)))

@@ -20,6 +20,8 @@ pub struct GatewaySettings {
     /// Whether a port without those files serves TLS with a certificate that clients verify from
     /// the network id. Generating a node sets it for a port that is not on a loopback address.
     pub self_signed_tls: Option<bool>,
+    /// With it, only the listed API keys get answers, each about its own chains.
+    pub api_keys_file: Option<PathBuf>,
     /// The origins whose pages may call the API, or `*` for all.
     pub allowed_origins: Vec<String>,
     /// The addresses and networks whose `X-Forwarded-For` header names the client.
@@ -43,6 +45,7 @@ impl Default for GatewaySettings {
             tls_certificate_file: None,
             tls_key_file: None,
             self_signed_tls: None,
+            api_keys_file: None,
             allowed_origins: Vec::new(),
             trusted_proxies: Vec::new(),
             ipv6_prefix_length: 56,

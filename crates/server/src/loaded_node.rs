@@ -393,7 +393,12 @@ impl LoadedNode {
     /// Returns the settings of the public port, with their paths resolved.
     pub fn get_api_settings(&self) -> GatewaySettings {
         let mut settings = self.config.gateway.clone().unwrap_or_default();
-        for path in settings.tls_certificate_file.iter_mut().chain(&mut settings.tls_key_file) {
+        let paths = [
+            &mut settings.tls_certificate_file,
+            &mut settings.tls_key_file,
+            &mut settings.api_keys_file,
+        ];
+        for path in paths.into_iter().flatten() {
             *path = self.file.resolve_path(path);
         }
         settings

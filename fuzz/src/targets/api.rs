@@ -77,7 +77,9 @@ define_decoders! {
         GetClaimProofResponse, ClaimBatchResponse, IsClaimedResponse, GetBalancesResponse,
         GetCertificateResponse, GetWitnessResponse, ReadEpochsResponse, GetChainGenesisResponse,
         SubscribeResponse, WaitForSettlementRequest, WaitForSettlementResponse,
-        WaitForCreditsRequest, WaitForCreditsResponse, GetRecordsRequest, GetRecordsResponse
+        WaitForCreditsRequest, WaitForCreditsResponse, GetRecordsRequest, GetRecordsResponse,
+        GetChainRulesRequest, GetChainRulesResponse, ConfirmOperationRequest,
+        ConfirmOperationResponse
 }
 
 impl ApiMessage for proto::SubmitBatchRequest {
@@ -124,7 +126,8 @@ impl ApiMessage for proto::ClaimBatchRequest {
 impl ApiMessage for proto::GetBalancesRequest {
     fn list_seeds() -> Vec<Self> {
         let wallet = FIXTURE.origin.chain_genesis.token_authority.to_string();
-        vec![Self { chain: Some(1), wallets: vec![wallet], token: Some("0:0".into()) }]
+        let (token, answer_nonce) = (Some("0:0".into()), "07".repeat(16));
+        vec![Self { chain: Some(1), wallets: vec![wallet], token, answer_nonce }]
     }
 
     fn convert(self) -> bool {

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use buttonwood_api::{ApiKey, parse_api_keys};
 use buttonwood_audit::{audit_export, encode_export};
 use buttonwood_deployment::{
     ChainSpec, Deployment, LoadedNode, NetworkSpec, NodeAddresses, NodeConfig, generate_network,
@@ -143,6 +144,26 @@ pub fn run_text(input: &[u8]) -> bool {
     ];
     let text = String::from_utf8_lossy(input);
     checks.map(|check| check(&text)).contains(&true)
+}
+
+pub fn list_api_key_texts() -> Vec<Vec<u8>> {
+    let key = ApiKey::from_random_bytes([7; 32]);
+    let file = format!("# Keys\n{} 0,3 bank\n{} all auditor\n", "a".repeat(64), "b".repeat(64));
+    [key.to_authorization(), file].map(String::into_bytes).into()
+}
+
+/// An `Authorization` header or a gateway's `api_keys_file`. What is parsed survives its text form.
+pub fn run_api_key_text(input: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(input);
+    if let Some(key) = ApiKey::from_authorization(&text) {
+        assert_eq!(ApiKey::from_authorization(&key.to_authorization()), Some(key));
+        return true;
+    }
+    let entries = parse_api_keys(&text);
+    for entry in entries.iter().flatten() {
+        assert_eq!(parse_api_keys(&entry.to_string()), [Ok(entry.clone())]);
+    }
+    entries.iter().all(Result::is_ok)
 }
 
 pub fn list_exports() -> Vec<Vec<u8>> {

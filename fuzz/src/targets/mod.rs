@@ -48,6 +48,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("node-files", files::list_node_files, files::run_node_file),
     Target::new("node-configuration", files::list_configurations, files::run_configuration),
     Target::new("text", files::list_texts, files::run_text),
+    Target::new("api-keys", files::list_api_key_texts, files::run_api_key_text),
     Target {
         fixed_bytes: EXPORT_FIXED_BYTES,
         ..Target::new("export", files::list_exports, files::run_export)

@@ -20,7 +20,13 @@ const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /** A server waits 16 s for a chain. */
 export const ATTEMPT_TIMEOUT_MS = 21_000;
 /** Retriable for an operation, which can still execute elsewhere or later, but not worth a wait. */
-const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND"];
+const UNSERVED_CHAIN_CODES = [
+  "UNKNOWN_CHAIN",
+  "WRONG_CHAIN",
+  "NOT_FOUND",
+  "UNAUTHENTICATED",
+  "ACCESS_DENIED",
+];
 /** Every gateway would give these errors, unless one says that the overload is its own. */
 const CHAIN_STATE_CODES = ["NOT_CERTIFIED", "QUOTA_EXCEEDED", "OVERLOADED"];
 const NETWORK_HEADER = "buttonwood-network";
@@ -46,6 +52,8 @@ export interface CallerOptions {
   timeoutMs?: number;
   /** Default: the global one. `@buttonwood/sdk/node` has one for self-signed certificates. */
   fetch?: NetworkFetch;
+  /** For gateways that have an `api_keys_file`. Every server gets it, so use `https` URLs. */
+  apiKey?: string | undefined;
   /** Sees every failed attempt that will be retried. */
   onRetry?: (error: ButtonwoodError, url: string) => void;
 }
@@ -68,7 +76,11 @@ export function createService(
   url: string,
   fetchResponse: CallerOptions["fetch"],
   networkId?: string,
+  apiKey?: string,
 ): Service {
+  if (apiKey !== undefined && !/^bwk_[0-9a-f]{64}$/i.test(apiKey)) {
+    throw new ButtonwoodError("INVALID_ARGUMENT", "apiKey is not bwk_ and 64 hexadecimal digits");
+  }
   if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
     const reason = `url ${JSON.stringify(url)} is not an absolute http or https URL`;
     throw new ButtonwoodError("INVALID_ARGUMENT", reason);
@@ -80,8 +92,9 @@ export function createService(
     const response = await (fetchResponse ?? fetch)(input, { ...options, redirect: "manual" });
     return limitMessageSize(response, isStream);
   };
-  const addNetwork: Interceptor = (next) => (request) => {
+  const addHeaders: Interceptor = (next) => (request) => {
     if (networkId !== undefined) request.header.set(NETWORK_HEADER, networkId);
+    if (apiKey !== undefined) request.header.set("authorization", `Bearer ${apiKey}`);
     return next(request);
   };
   return createClient(
@@ -90,7 +103,7 @@ export function createService(
       baseUrl: url,
       useBinaryFormat: true,
       fetch: fetchWithoutRedirects,
-      interceptors: [addNetwork],
+      interceptors: [addHeaders],
     }),
   );
 }
@@ -139,7 +152,7 @@ export class Caller {
   #serverIndex = 0;
 
   constructor(
-    { urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry, fetch }: CallerOptions,
+    { urls, timeoutMs = DEFAULT_TIMEOUT_MS, onRetry, fetch, apiKey }: CallerOptions,
     networkId?: string,
   ) {
     if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
@@ -151,7 +164,7 @@ export class Caller {
       return {
         url,
         progress,
-        service: createService(url, countDownloads(fetch, progress), networkId),
+        service: createService(url, countDownloads(fetch, progress), networkId, apiKey?.trim()),
       };
     });
     const probes = servers.map(({ service }) => probeService.bind(undefined, service));

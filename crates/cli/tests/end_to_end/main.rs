@@ -1,8 +1,10 @@
 //! Tests of the `buttonwood` binary, on clusters of real processes.
 
 mod api;
+mod api_keys;
 mod auditor;
 mod chain_operator;
+mod chain_rules;
 mod commands;
 #[cfg(target_os = "linux")]
 mod core_dumps;

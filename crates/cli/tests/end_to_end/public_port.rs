@@ -45,7 +45,7 @@ fn write_file(network: &Network, name: &str, text: &str) -> PathBuf {
     path
 }
 
-fn restart_with_settings(network: &Network, node: NodeId, settings: GatewaySettings) {
+pub fn restart_with_settings(network: &Network, node: NodeId, settings: GatewaySettings) {
     let cluster = &network.cluster;
     cluster.get_deployment().edit_config(node, |config| config.gateway = Some(settings)).unwrap();
     cluster.restart_node(node).unwrap();

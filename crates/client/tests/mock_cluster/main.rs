@@ -13,6 +13,7 @@ mod payouts;
 mod prefetching;
 mod record_payouts;
 mod settlement;
+mod signed_answers;
 mod statements;
 mod submitter;
 mod wire;

@@ -22,6 +22,7 @@ use tokio::task::JoinHandle;
 use crate::mock_chains::MockChains;
 
 pub type Reply = Result<ChainReply, ApiError>;
+type SignedRewrite = Box<dyn FnMut(Reply) -> Reply + Send>;
 pub type PackedRewrite = fn(&mut Vec<PackedResults>);
 type Rewrite = Box<dyn FnMut(ChainId, Reply) -> Reply + Send>;
 
@@ -31,6 +32,8 @@ pub struct ServerState {
     pub rewrite: Option<Rewrite>,
     /// Changes the results of operations after `rewrite`, in the form in which a gateway gets them.
     pub packed_rewrite: Option<PackedRewrite>,
+    /// Changes a signed answer, as a gateway could.
+    pub signed_rewrite: Option<SignedRewrite>,
     /// Answer the next waits for credits at once.
     pub wait_replies: VecDeque<Reply>,
     /// Calls to these chains never return.
@@ -52,6 +55,43 @@ struct MockBackend {
     genesis: Genesis,
     chains: Arc<Mutex<MockChains>>,
     state: Mutex<ServerState>,
+}
+
+impl MockBackend {
+    /// Makes the unsigned form of `call`, which tests see and rewrite, and signs its answer.
+    async fn sign_answer(&self, chain: ChainId, call: ClientRequest) -> Reply {
+        let (signer, key) =
+            ((self.genesis.compute_network_id(), chain), derive_key("chain", chain.0));
+        let request = match &call.request {
+            ChainRequest::ConfirmOperation(call) => {
+                let operation = buttonwood_client::protocol::decode(&call.encoded).unwrap();
+                SubmitOperations { operations: vec![operation] }.into()
+            }
+            ChainRequest::GetSignedBalances(call) => call.request.clone().into(),
+            request => panic!("{request:?} has no signed answer"),
+        };
+        let reply =
+            self.call_chain(chain, None, ClientRequest { client: call.client, request }).await?;
+        Ok(match (call.request, reply) {
+            (ChainRequest::ConfirmOperation(call), ChainReply::SubmitOperations(mut results)) => {
+                ChainReply::ConfirmOperation(match results.remove(0) {
+                    Ok(receipt) => ConfirmedOutcome::Executed(receipt),
+                    Err(error) if error.is_retriable() => return Err(error),
+                    Err(error) => {
+                        let signature =
+                            call.build_answer(&error).sign(signer, call.nonce, [0; 32], &key);
+                        ConfirmedOutcome::Refused(error, signature)
+                    }
+                })
+            }
+            (ChainRequest::GetSignedBalances(call), ChainReply::GetBalances(balances)) => {
+                let signature =
+                    call.build_answer(&balances).sign(signer, call.nonce, [0; 32], &key);
+                ChainReply::GetSignedBalances((balances, signature))
+            }
+            (_, reply) => reply,
+        })
+    }
 }
 
 impl Backend for MockBackend {
@@ -82,29 +122,14 @@ impl Backend for MockBackend {
                 ChainReply::SubmitPacked(parts)
             }));
         }
-        let network = self.genesis.compute_network_id();
-        let sign_answer = move |answer: buttonwood_client::protocol::Answer, nonce| {
-            let key = buttonwood_client::protocol::testing::derive_key("chain", chain.0);
-            answer.sign((network, chain), nonce, [0; 32], &key)
-        };
-        if let ChainRequest::ConfirmOperation(confirmation) = call.request {
-            let operations =
-                vec![buttonwood_client::protocol::decode(&confirmation.encoded).unwrap()];
-            let request = SubmitOperations { operations }.into();
-            let reply = self.call_chain(chain, None, ClientRequest { request, ..call });
+        if let ChainRequest::ConfirmOperation(_) | ChainRequest::GetSignedBalances(_) = call.request
+        {
             return Box::pin(async move {
-                let ChainReply::SubmitOperations(mut results) = reply.await? else {
-                    unreachable!()
-                };
-                Ok(ChainReply::ConfirmOperation(match results.remove(0) {
-                    Ok(receipt) => ConfirmedOutcome::Executed(receipt),
-                    Err(error) if error.is_retriable() => return Err(error),
-                    Err(error) => {
-                        let signature =
-                            sign_answer(confirmation.build_answer(&error), confirmation.nonce);
-                        ConfirmedOutcome::Refused(error, signature)
-                    }
-                }))
+                let reply = self.sign_answer(chain, call).await;
+                match &mut self.state.lock().unwrap().signed_rewrite {
+                    Some(rewrite) => rewrite(reply),
+                    None => reply,
+                }
             });
         }
         if let ChainRequest::ContinueTransfers(poll) = call.request {

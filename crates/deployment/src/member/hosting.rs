@@ -95,6 +95,7 @@ pub(crate) fn read_member_replica(
         ("object_store.credential_file", store.map(|store| &store.credential_file)),
         ("gateway.tls_certificate_file", gateway.and_then(|it| it.tls_certificate_file.as_ref())),
         ("gateway.tls_key_file", gateway.and_then(|it| it.tls_key_file.as_ref())),
+        ("gateway.api_keys_file", gateway.and_then(|it| it.api_keys_file.as_ref())),
     ] {
         path.map(|path| add_file(key, path)).transpose()?;
     }

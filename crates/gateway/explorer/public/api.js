@@ -1,6 +1,7 @@
 // Requests to the gateway that served the page.
 
 /** @import { ErrorBody, Responses, Summary } from "./types.js" */
+import { getAuthorization, showKeyForm } from "./api-key.js";
 
 /** Above the 16 s that the gateway waits for a chain, so that its own error arrives first. */
 const CALL_TIMEOUT_MS = 20_000;
@@ -17,23 +18,25 @@ export class FinalError extends Error {}
 
 /**
  * @param {string} path
- * @param {RequestInit & { signal: AbortSignal }} options
+ * @param {Omit<RequestInit, "headers"> & { headers?: Record<string, string>, signal: AbortSignal }} options
  * @param {number} timeoutMs
  * @returns {Promise<unknown>}
  */
 async function fetchJson(path, options, timeoutMs) {
   const signal = AbortSignal.any([options.signal, AbortSignal.timeout(timeoutMs)]);
+  const headers = { ...options.headers, ...getAuthorization() };
   let response;
   /** @type {unknown} */
   let body;
   try {
-    response = await fetch(path, { ...options, signal, cache: "no-store" });
+    response = await fetch(path, { ...options, headers, signal, cache: "no-store" });
     body = await response.json();
   } catch (cause) {
     const detail = response?.ok === false ? ` (HTTP ${response.status})` : "";
     throw new Error(`the gateway does not answer${detail}`, { cause });
   }
   if (response.ok) return body;
+  if ([401, 403].includes(response.status)) showKeyForm();
   const error = /** @type {ErrorBody | null} */ (body);
   const detail = error?.details?.[0]?.debug;
   const message = detail?.message ?? error?.message ?? `HTTP ${response.status}`;

@@ -165,7 +165,12 @@ function renderStatus(status, source, isLocal) {
  * @param {boolean} isLocal
  * @param {string} sender
  */
-function renderPayments({ payments = [], mint, setsRecords }, status, isLocal, sender) {
+function renderPayments(operation, status, isLocal, sender) {
+  const { payments = [], mint, setsRecords, newTokenAuthority } = operation;
+  if (newTokenAuthority) {
+    const note = `This operation pays nobody. It makes ${newTokenAuthority} the token authority.`;
+    return [createSection("Payment", createNote(note))];
+  }
   if (setsRecords) return [createSection("Payment", createNote(RECORDS_NOTE))];
   if (payments.length === 0) return [];
   const rows = payments.map((payment, index) => {
@@ -216,10 +221,11 @@ function createStatusView(transfer, signal) {
   /** @type {Responses["GetPayments"]} */
   let operation = {};
   const isLocal = () =>
-    operation.setsRecords === true || operation.payments?.[0]?.destination === transfer.source;
+    Boolean(operation.setsRecords ?? operation.newTokenAuthority) ||
+    operation.payments?.[0]?.destination === transfer.source;
   /** Needs only the source, so it shows a transfer whose status cannot be read. */
   async function loadPayments() {
-    if (operation.payments ?? operation.setsRecords) return;
+    if (operation.payments ?? operation.setsRecords ?? operation.newTokenAuthority) return;
     const found = await callApi("GetPayments", transfer, signal);
     await loadListings(found.payments ?? [], signal);
     operation = found;

@@ -101,6 +101,11 @@ export interface Responses {
     payments?: Pick<Payment, "destination" | "recipient" | "token" | "amount" | "reference">[];
     mint?: boolean;
     setsRecords?: boolean;
+    newTokenAuthority?: string;
+  };
+  GetChainRules: {
+    tokenAuthority: string;
+    outflowLimits?: Record<"token" | "capacity" | "refillPerSecond" | "available", string>[];
   };
   ListBalances: Page & { height: string; balances?: { token: string; amount: string }[] };
   ListHistory: Page & {

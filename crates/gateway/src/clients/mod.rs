@@ -27,6 +27,7 @@ use self::reservation::BytePool;
 pub(crate) use self::reservation::{ByteAccount, Reservation};
 pub(crate) use self::upload_rate::UploadCharge;
 use crate::GatewaySettings;
+use crate::access::Credential;
 
 const BURST_SECONDS: u64 = 10;
 /// Long enough for the rates to admit many of the refused requests.
@@ -58,6 +59,8 @@ pub(crate) struct Client {
     pub subscription_bytes: Arc<ByteAccount>,
     /// Whether other clients share its connection.
     pub is_proxied: bool,
+    /// Of the request, not of the connection.
+    pub credential: Credential,
 }
 
 pub(crate) struct Clients {
@@ -164,6 +167,7 @@ impl Clients {
         table.accepted_count += 1;
         let id = ClientId(FIRST_LOCAL_ID + table.accepted_count % (1 << CONNECTION_NUMBER_BITS));
         let local_client = Client {
+            credential: Credential::default(),
             id,
             request_bytes: ByteAccount::new(&self.byte_pools[0]),
             response_bytes,
@@ -244,7 +248,14 @@ impl Peer {
         } else {
             let [request_bytes, response_bytes, subscription_bytes] = entry.accounts.clone();
             let is_proxied = address != self.address;
-            Client { id, request_bytes, response_bytes, subscription_bytes, is_proxied }
+            Client {
+                id,
+                request_bytes,
+                response_bytes,
+                subscription_bytes,
+                is_proxied,
+                credential: Credential::default(),
+            }
         };
         if entry.requests.try_take(1, now) || table.shared_requests.try_take(1, now) {
             return Ok(client);

@@ -66,6 +66,7 @@ mod tests {
             let [request_bytes, response_bytes, subscription_bytes] =
                 [(); 3].map(|()| account.clone());
             Client {
+                credential: Default::default(),
                 id: ClientId(0),
                 request_bytes,
                 response_bytes,

@@ -2,6 +2,7 @@
 
 mod summary;
 
+use buttonwood_api::proto;
 use bytes::Bytes;
 use hyper::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, LOCATION, REFERRER_POLICY,
@@ -9,9 +10,11 @@ use hyper::header::{
 };
 use hyper::http::response::Builder;
 use hyper::{Method, Response, StatusCode};
+use serde_json::json;
 pub(crate) use summary::SummaryCache;
 
 use crate::ApiServer;
+use crate::access::Credential;
 
 /// The page loads only its own files, and cannot turn a string into markup or code.
 const SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -28,6 +31,7 @@ const FILES: &[(&str, &[u8])] = embed_files![
     "index.html",
     "icon.svg",
     "style.css",
+    "api-key.js",
     "api.js",
     "chain.js",
     "dom.js",
@@ -70,6 +74,7 @@ pub(crate) async fn serve_request(
     server: &ApiServer,
     method: &Method,
     path: &str,
+    credential: Credential,
 ) -> Option<Response<Bytes>> {
     if server.is_replica || !matches!(*method, Method::GET | Method::HEAD) {
         return None;
@@ -84,7 +89,14 @@ pub(crate) async fn serve_request(
         _ => path.strip_prefix("/explorer/")?,
     };
     let (status, name, body) = if name == "summary.json" {
-        let (status, body) = server.explorer_summary.get_response(&server.gateway).await;
+        // It has part of the answer to this request.
+        let request = proto::GetNetworkStatusRequest::default();
+        let (status, body) = match server.gateway.access.authorize_request(credential, &request) {
+            Ok(_) => server.explorer_summary.get_response(&server.gateway).await,
+            Err(error) => {
+                (StatusCode::UNAUTHORIZED, json!({ "message": error.message }).to_string().into())
+            }
+        };
         (status, name, body)
     } else if let Some((_, content)) = FILES.iter().find(|(file_name, _)| *file_name == name) {
         (StatusCode::OK, name, Bytes::from_static(content))

@@ -1,6 +1,6 @@
 //! Checks this build against the fixtures of every release, and creates the fixtures of a new one.
 
-mod interface_schema;
+pub mod interface_schema;
 mod newer_versions;
 mod recording;
 mod samples;

@@ -1,0 +1,220 @@
+//! A gateway with an `api_keys_file` serves a chain's data only to that chain's keys and to auditors'.
+
+use std::fs;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use buttonwood_client::{Client, ClientSettings, ErrorCode};
+use buttonwood_gateway::GatewaySettings;
+use buttonwood_protocol::{ChainId, ClaimMode, Height, NodeId, TransferKind, encode};
+use serde_json::{Value, json};
+
+use crate::curl::{Response, run_curl};
+use crate::formats::interface_schema::describe_api;
+use crate::harness::{Network, Outcome, run, wait_until, withdraw_unchecked};
+use crate::public_port::restart_with_settings;
+
+const KEYS_FILE: &str = "api-keys.txt";
+const STREAM_TYPE: &str = "content-type: application/connect+json";
+
+/// Restarts the gateway with the keys `source` of chain 0, `destination` of chain 1, `outsider` of
+/// chain 9, and `auditor`. Each is in the file with its name.
+fn require_keys(network: &Network) {
+    let directory = network.directory.path();
+    for (name, scope) in [
+        ("source", "--chains 0"),
+        ("destination", "--chains 1"),
+        ("outsider", "--chains 9"),
+        ("auditor", "--auditor"),
+    ] {
+        let command = format!("add-api-key {name} {scope} --keys-file {KEYS_FILE} --json");
+        let report = run(directory, &command).expect_json();
+        fs::write(directory.join(name), report["api_key"].as_str().unwrap()).unwrap();
+        run(directory, &command).expect_error(2, "INVALID_ARGUMENT", "already has a key");
+    }
+    let api_keys_file = Some(format!("../../{KEYS_FILE}").into());
+    let settings = GatewaySettings { api_keys_file, ..Default::default() };
+    restart_with_settings(network, NodeId::Gateway(0), settings);
+}
+
+fn read_key(network: &Network, name: &str) -> String {
+    fs::read_to_string(network.directory.path().join(name)).unwrap()
+}
+
+fn fetch_path(network: &Network, key: &str, path: &str, options: &[&str]) -> Response {
+    let header = format!("authorization: Bearer {key}");
+    let url = format!("{}/{path}", network.get_url());
+    run_curl(&url, &[&["--header", &header], options].concat()).unwrap()
+}
+
+fn call_api(network: &Network, name: &str, method: &str, request: &Value) -> Response {
+    let path = format!("buttonwood.v1.Buttonwood/{method}");
+    fetch_path(network, &read_key(network, name), &path, &["--json", &request.to_string()])
+}
+
+/// Returns the whole response of a stream that is refused.
+fn open_stream(network: &Network, key: &str, method: &str, request: &Value) -> String {
+    let (message, file) = (request.to_string(), network.directory.path().join("envelope"));
+    let prefix = [&[0][..], &(message.len() as u32).to_be_bytes()].concat();
+    fs::write(&file, [&prefix, message.as_bytes()].concat()).unwrap();
+    let (output, url) = (file.with_extension("out"), network.get_url());
+    let mut curl = std::process::Command::new("curl");
+    curl.args([
+        "--disable",
+        "--silent",
+        "--noproxy",
+        "*",
+        "--max-time",
+        "60",
+        "--header",
+        STREAM_TYPE,
+    ]);
+    curl.args(["--header", &format!("authorization: Bearer {key}"), "--data-binary"]);
+    curl.arg(format!("@{}", file.display())).arg("--output").arg(&output);
+    assert!(
+        curl.arg(format!("{url}/buttonwood.v1.Buttonwood/{method}")).status().unwrap().success()
+    );
+    String::from_utf8_lossy(&fs::read(output).unwrap()).into_owned()
+}
+
+#[tokio::test]
+async fn every_method_refuses_an_unknown_key_and_shows_an_outsider_no_transfer() {
+    let network = Network::start().await;
+    let outputs = vec![network.build_output(7, ClaimMode::Automatic)];
+    let receipt = withdraw_unchecked(&network.client, &network.alice, ChainId(0), outputs).await;
+    network.client.wait_for_settlement(&receipt).await.unwrap();
+    require_keys(&network);
+
+    let schema = describe_api();
+    let methods =
+        schema.iter().filter_map(|it| it.strip_prefix("api rpc buttonwood.v1.Buttonwood."));
+    let mut method_count = 0;
+    for (method, signature) in methods.filter_map(|line| line.split_once('(')) {
+        for key in [String::new(), format!("bwk_{}", "0".repeat(64))] {
+            let path = format!("buttonwood.v1.Buttonwood/{method}");
+            let body = match signature.contains("stream ") {
+                true => open_stream(&network, &key, method, &json!({})),
+                false => fetch_path(&network, &key, &path, &["--json", "{}"]).body,
+            };
+            assert_eq!(
+                body.contains("UNAUTHENTICATED"),
+                method != "GetTlsCertificate",
+                "{method}: {body}"
+            );
+        }
+        method_count += 1;
+    }
+    assert!(method_count > 40);
+    let statuses = ["", &read_key(&network, "outsider")]
+        .map(|key| fetch_path(&network, key, "explorer/summary.json", &[]).status);
+    assert_eq!(statuses, [401, 200]);
+
+    let exit = receipt.get_exits()[0];
+    let (wallet, id) = (exit.payment.sender.to_string(), exit.payment.transfer_id.to_string());
+    let (position, transfer) =
+        (exit.position.0, json!({ "source": 0, "sender": wallet, "transferId": id }));
+    let of_wallet = json!({ "chain": 0, "wallet": wallet });
+    for (method, request, is_for_destination) in [
+        ("GetBalances", json!({ "chain": 0, "wallets": [wallet] }), false),
+        ("ListBalances", of_wallet.clone(), false),
+        ("ListHistory", of_wallet.clone(), false),
+        ("GetRecords", of_wallet, false),
+        (
+            "ListUnclaimedTransfers",
+            json!({ "chain": 0, "wallet": wallet, "role": "WALLET_ROLE_SENDER" }),
+            false,
+        ),
+        ("GetStatement", json!({ "chain": 0 }), false),
+        ("GetBalanceTree", json!({ "chain": 0 }), false),
+        ("GetChainRules", json!({ "chain": 0 }), false),
+        ("GetChainGenesis", json!({ "chain": 0 }), false),
+        ("GetCertificate", json!({ "chain": 0 }), false),
+        ("ListCertificates", json!({ "chain": 0 }), false),
+        ("GetWitness", json!({ "chain": 0, "height": 1, "protocolVersion": 2 }), false),
+        ("ReadEpochs", json!({ "chain": 0, "fromHeight": 1, "protocolVersion": 2 }), false),
+        ("GetReceipt", transfer.clone(), false),
+        ("GetPayments", transfer.clone(), false),
+        ("GetTransferStatus", transfer.clone(), false),
+        ("WaitForSettlement", json!({ "transfers": [transfer] }), false),
+        ("ProveOperations", json!({ "source": 0, "sender": wallet, "transferIds": [id] }), false),
+        ("FindTransfers", json!({ "source": 0, "transferId": id }), false),
+        ("GetClaimProof", json!({ "source": 0, "position": position }), true),
+        ("GetIncomingExits", json!({ "source": 0, "destination": 1 }), true),
+        ("IsClaimed", json!({ "source": 0, "destination": 1, "position": position }), true),
+        ("ProveCredits", json!({ "source": 0, "destination": 1, "positions": [position] }), true),
+    ] {
+        let statuses = ["source", "auditor", "destination", "outsider"]
+            .map(|name| call_api(&network, name, method, &request).status);
+        assert_eq!(
+            statuses,
+            [200, 200, if is_for_destination { 200 } else { 403 }, 403],
+            "{method}"
+        );
+    }
+    for (method, request) in [
+        ("SubscribeExits", json!({ "chain": 0, "fromHeight": 1 })),
+        ("SubscribeCredits", json!({ "chain": 1, "fromHeight": 1 })),
+        ("WaitForCredits", json!({ "exits": [STANDARD.encode(encode(&exit))] })),
+    ] {
+        let body = open_stream(&network, &read_key(&network, "outsider"), method, &request);
+        assert!(body.contains("ACCESS_DENIED"), "{method}: {body}");
+    }
+    for (method, request) in [
+        ("FindTransfers", json!({ "transferId": id })),
+        (
+            "FindWallet",
+            json!({ "wallet": network.bob.get_address().to_string(), "includeIncoming": true }),
+        ),
+    ] {
+        let are_empty = ["source", "auditor", "outsider"]
+            .map(|name| call_api(&network, name, method, &request).body == "{}");
+        assert_eq!(are_empty, [false, false, true], "{method}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_key_pays_and_exports_its_chain_until_it_is_revoked() {
+    let network = Network::start().await;
+    require_keys(&network);
+    let run_as = |name: &str, command: &str| -> Outcome {
+        network.run(&format!("{command} --api-key-file {name}"))
+    };
+    let bob = network.bob.get_address();
+    let pay = format!(
+        "transfer --key alice.key --chain 0 --destination 1 --to {bob} --token 0:0 --amount 3base"
+    );
+    network.run(&pay).expect_error(4, "UNAUTHENTICATED", "API key");
+    assert_eq!(run_as("source", &pay).expect_json()["stage"], "settled");
+    let position =
+        run_as("source", &format!("{pay} --manual")).expect_json()["outputs"][0]["position"].take();
+    run_as("destination", &format!("claim --source 0 --position {}", position.as_str().unwrap()))
+        .expect_json();
+    for command in
+        [format!("balance --chain 1 {bob}"), "export --chain 1 --output-file export".to_owned()]
+    {
+        run_as("source", &command).expect_error(3, "ACCESS_DENIED", "chain 0");
+        run_as("destination", &command).expect_json();
+    }
+
+    let api_key = Some(read_key(&network, "source").parse().unwrap());
+    let settings = ClientSettings { api_key, ..Default::default() };
+    let client = Client::connect(&[network.get_url()], settings).await.unwrap();
+    let mut stream = client.subscribe_transfers(ChainId(0), TransferKind::Exits, Height(1));
+    stream.receive_epoch().await.unwrap();
+    // A line that is damaged grants nothing, and the other lines stay in force.
+    let path = network.directory.path().join(KEYS_FILE);
+    let text = fs::read_to_string(&path).unwrap().replace(" 0 source", " source");
+    fs::write(path.with_extension("new"), text).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+    let read_status = |name| call_api(&network, name, "GetNetworkInfo", &json!({})).status;
+    wait_until("the key is revoked", || read_status("source") == 401);
+    assert_eq!(read_status("destination"), 200);
+    let last_height = run_as("auditor", "certificate --chain 0").expect_json()["height"].as_u64();
+    let error = loop {
+        match stream.receive_epoch().await {
+            Ok(epoch) => assert!(epoch.certificate.header.height.0 <= last_height.unwrap()),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+}
