@@ -295,8 +295,7 @@ async fn client_reads_the_time_again_after_a_step_and_signs_again() {
     assert!(client.compute_valid_until_ms(Duration::ZERO).await.unwrap() >= stepped_ms);
 
     server.lock_chains().network.genesis.time_ms += HOUR_MS;
-    let expired = ApiError::new(ErrorCode::Expired, "injected");
-    server.rewrite_next_reply(|_| Ok(ChainReply::SubmitOperations(vec![Err(expired)])));
+    server.refuse_next_submissions(&[ErrorCode::Expired]);
     withdraw_once(&client, 0).await.unwrap();
     let Some(ChainRequest::SubmitOperations(call)) = server.lock_state().requests.pop() else {
         panic!("the last request is not a submission");

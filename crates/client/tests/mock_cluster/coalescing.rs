@@ -48,8 +48,10 @@ async fn submit_merged_operations(
 ) -> Vec<Result<OperationReceipt, ApiError>> {
     for _ in 0..MAX_MERGE_ATTEMPTS {
         let (results, call_sizes) = submit_at_intervals(error).await;
-        assert_eq!(call_sizes.iter().sum::<usize>(), SUBMISSION_COUNT);
-        if call_sizes.len() < SUBMISSION_COUNT {
+        // Each final error is confirmed in a call of its own.
+        let operation_count = SUBMISSION_COUNT * (1 + usize::from(error.is_some()));
+        assert_eq!(call_sizes.iter().sum::<usize>(), operation_count);
+        if call_sizes.len() < operation_count {
             return results;
         }
     }

@@ -38,7 +38,7 @@ async fn final_error_and_single_attempt_client_do_not_retry() {
     let client = server.connect().await;
     let single = client.with_retry_policy(RetryPolicy::none());
     for (client, code) in [(client, InsufficientBalance), (single, Overloaded)] {
-        server.rewrite_next_reply(move |_| refuse_call(code));
+        server.refuse_next_submissions(&[code]);
         let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
         assert_eq!(client.submit(signed).await, Err(ApiError::new(code, "injected")));
     }
@@ -386,8 +386,7 @@ async fn refusal_after_an_unanswered_attempt_is_final() {
     let server = MockServer::start().await;
     let client = server.connect().await;
     for first_code in [Unavailable, Overloaded] {
-        let mut codes = [first_code, InsufficientBalance].into_iter();
-        server.rewrite_replies(move |_, _| refuse_call(codes.next().unwrap()));
+        server.refuse_next_submissions(&[first_code, InsufficientBalance]);
         let signed = sign_withdrawal(&client, 0, &[build_output(2, 5)]).await;
         let error = client.submit(signed).await.unwrap_err();
         assert_eq!((error.code, error.is_retriable()), (InsufficientBalance, false));

@@ -70,8 +70,13 @@ impl MockBackend {
             ChainRequest::GetSignedBalances(call) => call.request.clone().into(),
             request => panic!("{request:?} has no signed answer"),
         };
-        let reply =
-            self.call_chain(chain, None, ClientRequest { client: call.client, request }).await?;
+        let is_submission = matches!(request, ChainRequest::SubmitOperations(_));
+        let unsigned_call = ClientRequest { client: call.client, request };
+        let reply = match self.call_chain(chain, None, unsigned_call).await {
+            // As for a gateway, the error of the call is that of its only operation.
+            Err(error) if is_submission => ChainReply::SubmitOperations(vec![Err(error)]),
+            reply => reply?,
+        };
         Ok(match (call.request, reply) {
             (ChainRequest::ConfirmOperation(call), ChainReply::SubmitOperations(mut results)) => {
                 ChainReply::ConfirmOperation(match results.remove(0) {
@@ -277,6 +282,16 @@ impl MockServer {
 
     pub fn rewrite_replies(&self, rewrite: impl FnMut(ChainId, Reply) -> Reply + Send + 'static) {
         self.lock_state().rewrite = Some(Box::new(rewrite));
+    }
+
+    /// Fails the next calls with `codes`, and then answers as usual. A final code fails two calls,
+    /// because a chain repeats it when the client asks for its signature.
+    pub fn refuse_next_submissions(&self, codes: &[ErrorCode]) {
+        let errors = codes.iter().map(|&code| ApiError::new(code, "injected"));
+        let mut errors = VecDeque::from_iter(
+            errors.flat_map(|error| vec![error.clone(); if error.is_retriable() { 1 } else { 2 }]),
+        );
+        self.rewrite_replies(move |_, reply| errors.pop_front().map_or(reply, Err));
     }
 
     pub fn rewrite_next_reply(&self, rewrite: impl FnOnce(Reply) -> Reply + Send + 'static) {

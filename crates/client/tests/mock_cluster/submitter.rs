@@ -102,8 +102,7 @@ async fn batch_returns_a_refusal_that_follows_a_failed_first_attempt() {
     let server = MockServer::start().await;
     let client = server.connect().await;
     for first_code in [Unavailable, Overloaded] {
-        let mut codes = [first_code, InsufficientBalance].into_iter();
-        server.rewrite_replies(move |_, _| refuse_call(codes.next().unwrap()));
+        server.refuse_next_submissions(&[first_code, InsufficientBalance]);
         assert_eq!(submit_batch(&client, &[0]).await, [Some(InsufficientBalance)]);
     }
 }
