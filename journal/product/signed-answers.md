@@ -12,5 +12,8 @@ An unsigned final error is retriable. `GetBalances` is signed on request. This c
 The signature covers the operation's bytes, the code and the message, because clients read a refusal's time from the message. It names the latest certified header, so that
 a dispute after a recovery can tell which history it is about.
 
+A chain records only a refusal's code and time, so the confirmed message lacks the cause, such as the balance. The first version returned it, and tests of the command line failed.
+A client now keeps the first message if the signed one has the same code and this signing's time. That text is the server's word.
+
 **Still a server's word:** the stages `UNKNOWN` and `EXPIRED` of a status, "not claimed", listings, and the errors of Rust's `Submitter`, which leaves retries to its caller.
 Paying again under the same id is safe whatever those say.

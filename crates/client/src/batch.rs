@@ -55,10 +55,10 @@ impl Client {
     ) -> Result<OperationReceipt, ApiError> {
         let mut retry =
             Retry::from_start_time(&self.caller, Some(operation.operation.chain), started_at);
-        let is_refused = !failure.error.is_retriable();
-        if !is_refused {
-            retry.wait_for_retry(&server, failure).await?;
+        if !failure.error.is_retriable() {
+            return self.run_submission(&operation, &mut retry, Some(failure.error)).await;
         }
-        self.run_submission(&operation, &mut retry, is_refused).await
+        retry.wait_for_retry(&server, failure).await?;
+        self.run_submission(&operation, &mut retry, None).await
     }
 }

@@ -2,8 +2,7 @@
 //!
 //! A server could execute an operation and report that it never will, so that the user pays again.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
@@ -18,27 +17,30 @@ use crate::server::Server;
 
 impl Client {
     /// Repeats `attempt` until it succeeds or fails for good. From then on, or from the start with
-    /// `is_refused`, each attempt asks for the chain's signature instead. `from_receipt` is for an
+    /// a `reported` final error, each attempt asks for the chain's signature instead. `from_receipt` is for an
     /// operation that turns out to have executed.
     pub(crate) async fn repeat_submission<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         operation: &SignedOperation,
-        (retry, is_refused): (&mut Retry<'_>, bool),
+        (retry, reported): (&mut Retry<'_>, Option<ApiError>),
         attempt: impl Fn(Arc<Server>) -> F,
         from_receipt: fn(OperationReceipt) -> T,
     ) -> Result<T, ApiError> {
-        let (is_refused, attempt) = (&AtomicBool::new(is_refused), &attempt);
+        let (reported, attempt) = (&reported.map_or_else(OnceLock::new, OnceLock::from), &attempt);
         let attempt = |server: Arc<Server>| async move {
-            if !is_refused.load(Ordering::Relaxed) {
-                match attempt(server.clone()).await {
-                    Err(failure) if !failure.error.is_retriable() => {}
+            let reported = match reported.get() {
+                Some(error) => error,
+                None => match attempt(server.clone()).await {
+                    Err(failure) if !failure.error.is_retriable() => {
+                        reported.get_or_init(|| failure.error)
+                    }
                     result => return result,
-                }
-                is_refused.store(true, Ordering::Relaxed);
-            }
+                },
+            };
             // Boxed, so that a call that succeeds needs no memory for it.
             let outcome = Box::pin(self.fetch_outcome(&server, operation)).await;
-            let outcome = outcome.map_err(discredit_failure)?.map_err(Failure::from_error);
+            let outcome = (outcome.map_err(discredit_failure)?)
+                .map_err(|signed| Failure::from_error(restore_cause(signed, reported, operation)));
             self.verifier.observe_answer(outcome.as_ref().map(|receipt| &receipt.certificate));
             outcome.map(from_receipt)
         };
@@ -76,6 +78,15 @@ impl Client {
             .await?;
         Ok(Err(proto::Error { code, message, retriable: Some(false), ..Default::default() }.into()))
     }
+}
+
+/// A chain records only a refusal's code and time, so only its first answer has the cause. Takes that
+/// message if `signed` is the record of this signing.
+fn restore_cause(signed: ApiError, reported: &ApiError, operation: &SignedOperation) -> ApiError {
+    let is_same_refusal = signed.code == reported.code
+        && signed.find_refusal_time_ms() == Some(operation.operation.valid_until_ms)
+        && reported.find_refusal_time_ms().is_none();
+    if is_same_refusal { ApiError { message: reported.message.clone(), ..signed } } else { signed }
 }
 
 /// Makes a final error without a signature retriable, so that another server is asked.

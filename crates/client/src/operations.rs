@@ -33,15 +33,15 @@ impl Client {
     /// an error, unless this client has found the operation malformed.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
         let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
-        self.run_submission(&operation, &mut retry, false).await
+        self.run_submission(&operation, &mut retry, None).await
     }
 
-    /// With `is_refused`, a server has already reported a final error.
+    /// `reported` is a final error that a server has already given.
     pub(crate) async fn run_submission(
         &self,
         operation: &SignedOperation,
         retry: &mut Retry<'_>,
-        is_refused: bool,
+        reported: Option<ApiError>,
     ) -> Result<OperationReceipt, ApiError> {
         let encoded = &encode_operation(operation)?;
         let limits = retry.get_limits();
@@ -55,7 +55,7 @@ impl Client {
             self.verifier.observe_answer(answer.as_ref().map(SharedReceipt::get_certificate));
             answer.map(SharedReceipt::into_receipt)
         };
-        self.repeat_submission(operation, (retry, is_refused), attempt, |receipt| receipt).await
+        self.repeat_submission(operation, (retry, reported), attempt, |receipt| receipt).await
     }
 
     /// [`Self::submit`] for a transfer id that may have earlier signings. If a later signing could

@@ -79,7 +79,7 @@ impl Client {
             ];
             TransferStatus::Certified { receipt, outputs }
         };
-        self.repeat_submission(operation, (&mut retry, false), attempt, from_receipt).await
+        self.repeat_submission(operation, (&mut retry, None), attempt, from_receipt).await
     }
 
     /// Returns the verified status of up to 1,000 transfers, once none of their outputs waits for

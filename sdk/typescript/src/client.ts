@@ -265,15 +265,16 @@ export class Client {
       );
     };
     // After a server has reported a final error, each attempt asks for the chain's signature.
-    let isRefused = false;
+    let reported: ButtonwoodError | undefined;
     const outcome = await this.#caller.call(async (service, signal, timeoutMs) => {
       try {
-        if (!isRefused) return await submitOnce(service, signal, timeoutMs);
+        if (!reported) return await submitOnce(service, signal, timeoutMs);
       } catch (error) {
-        if (classifyAttemptError(error, "the server").retriable) throw error;
-        isRefused = true;
+        const classified = classifyAttemptError(error, "the server");
+        if (classified.retriable) throw error;
+        reported = classified;
       }
-      return fetchOutcome(service, this.#verifier, encoded, signal);
+      return fetchOutcome(service, this.#verifier, encoded, reported, signal);
     }, options);
     if (outcome instanceof ButtonwoodError) {
       // Checkpoint time may have stepped forward since the operation was signed.

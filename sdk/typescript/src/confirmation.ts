@@ -7,6 +7,7 @@ import type { Service } from "./caller.js";
 import { ButtonwoodError, checkProof, classifyAttemptError } from "./error.js";
 import { verifyAnswer } from "./protocol/answers.js";
 import { type OperationReceipt, verifyOperationReceipt } from "./protocol/receipts.js";
+import { findRefusalTimeMs } from "./signing-times.js";
 import type { Verifier } from "./verifier.js";
 import { decodeSignedOperation } from "./wallet.js";
 
@@ -19,6 +20,7 @@ export async function fetchOutcome(
   service: Service,
   verifier: Verifier,
   encoded: Uint8Array,
+  reported: ButtonwoodError,
   signal: AbortSignal,
 ): Promise<OperationReceipt | ButtonwoodError> {
   const signed = decodeSignedOperation(encoded);
@@ -30,7 +32,12 @@ export async function fetchOutcome(
       const { code, message } = response.error;
       const answer = { kind: "refusal", operation: encoded, code, message } as const;
       verifyAnswer(registry, request, answer, response.encodedSignature);
-      return new ButtonwoodError(code, message);
+      // A chain records only a refusal's code and time, so only its first answer has the cause.
+      const isSameRefusal =
+        code === reported.code &&
+        findRefusalTimeMs(message) === signed.operation.validUntilMs &&
+        findRefusalTimeMs(reported.reason) === undefined;
+      return new ButtonwoodError(code, isSameRefusal ? reported.reason : message);
     });
   } catch (thrown) {
     const { retriable, message } = classifyAttemptError(thrown, "the server");

@@ -20,8 +20,8 @@ export class SigningTimes {
 
   /** Makes the next signing of `transferId` later than a recorded refusal that `message` names. */
   observeRefusal(transferId: string, message: string): void {
-    const timeMs = RECORDED_REFUSAL.exec(message)?.[1];
-    if (timeMs !== undefined) this.chooseValidUntilMs(transferId, BigInt(timeMs));
+    const timeMs = findRefusalTimeMs(message);
+    if (timeMs !== undefined) this.chooseValidUntilMs(transferId, timeMs);
   }
 
   /** Returns `requestedMs`, unless `transferId` has been signed with that time or a later one. */
@@ -35,4 +35,10 @@ export class SigningTimes {
     this.#current.set(normalizeId(transferId), validUntilMs);
     return validUntilMs;
   }
+}
+
+/** Returns the time of the recorded refusal that an error's `message` names. */
+export function findRefusalTimeMs(message: string): bigint | undefined {
+  const timeMs = RECORDED_REFUSAL.exec(message)?.[1];
+  return timeMs === undefined ? undefined : BigInt(timeMs);
 }

@@ -338,10 +338,10 @@ test("the client reads the time again after an operation has expired", async (co
       readCount += 1;
       return upstream.getNetworkInfo(request);
     },
-    submitBatch: () => ({ results: [{ error: { code: "EXPIRED", retriable: false } }] }),
   }));
   const action = buildTransfer(await generateAddress(), 1n);
-  const signed = await proxied.signAction(alice, 0, action);
+  const { operation } = await proxied.signAction(alice, 0, action);
+  const signed = await signOperation(devnet.networkId, alice, { ...operation, validUntilMs: 1n });
   await assert.rejects(proxied.submit(signed), { code: "EXPIRED" });
   readCount = 0;
   await proxied.signAction(alice, 0, action);

@@ -18,7 +18,7 @@ after(devnet.stop);
 const client = await Client.connect(devnet);
 const alice = await Wallet.fromSecretKey(await readAliceSecretKey(devnet));
 const FORGED = { code: "INSUFFICIENT_BALANCE", message: "forged", retriable: false };
-const UNVERIFIED = { code: "VERIFICATION_FAILED", retriable: true };
+const UNVERIFIED = { code: "INVALID_RESPONSE", retriable: true };
 
 async function connectThroughProxy(context: TestContext, override: Overrides): Promise<Client> {
   const urls = [await startServer(context, createProxyHandler(devnet, override))];
@@ -47,7 +47,9 @@ test("a final error needs the chain's signature on its operation, code and nonce
       return upstream.confirmOperation(request);
     },
   }));
-  await assert.rejects(honest.submit(unfunded), { code: FORGED.code, retriable: false });
+  const refusal = { code: FORGED.code, retriable: false };
+  await assert.rejects(honest.submit(unfunded), { ...refusal, message: /token 0:0/ });
+  await assert.rejects(honest.submit(unfunded), { ...refusal, message: /valid_until_ms=/ });
 
   const lies: Overrides[] = [
     () => ({ confirmOperation: () => ({ error: FORGED }) }),
