@@ -66,6 +66,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [The Merkle map in an arena](protocol/merkle-map-arena.md)
 - [One Merkle map over `u128` keys, paged from the store](protocol/merkle-map.md)
 - [The nullifier set: gaps or claimed positions](protocol/nullifier-set.md)
+- [Outflow limits and a replaced authority](protocol/outflow-limits.md)
 - [Making a final error final](protocol/refusals.md)
 - [The latency of a registry change](protocol/registry-changes.md)
 - [Wallet signatures in eight lanes](protocol/signatures.md)
@@ -150,6 +151,8 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Placement that changes](product/placement.md)
 - [The public API, gateway and SDK](product/public-api.md)
 - [TLS on public ports by default](product/public-tls.md)
+- [Signed answers](product/signed-answers.md)
+- [API keys](product/api-keys.md)
 - [References and protocol version 2](product/references.md)
 - [Booking times and statements](product/statements.md)
 - [Limits on tasks](product/task-limits.md)
