@@ -107,6 +107,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Leadership follows speed](replication/leadership-follows-speed.md)
 - [The log archive, and recoveries from what is left](replication/log-archive.md)
 - [The log's envelope](replication/log-envelope.md)
+- [Restarting every replica at once](replication/mass-restart.md)
 - [Recovery of a whole network](replication/network-recovery.md)
 - [Probes on a symptom](replication/probes-on-a-symptom.md)
 - [The Raft gate: openraft stays](replication/raft-gate.md)

@@ -19,7 +19,7 @@ use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
 use crate::history::{History, HistoryFile, HistoryState, StoredHistory};
 use crate::leadership::{LeaderCheck, LeaderPolicy, RedirectSeries, create_policy};
-use crate::log::Log;
+use crate::log::{Log, RecoveryScope};
 use crate::messages::Refusal;
 use crate::peers::Peers;
 use crate::raft_types::Raft;
@@ -103,7 +103,11 @@ impl ReplicaContext {
         let host = endpoint.get_host();
         let parent = directory.clone();
         let path = host.run_blocking(move || parent.create_subdirectory(LOG_DIRECTORY)).await?;
-        let opened = Log::open(host.clone(), path.clone(), flushed.id).await;
+        let scope = match rebuild_cause {
+            Some(_) => RecoveryScope::WholeLog,
+            None => RecoveryScope::RecentSegments,
+        };
+        let opened = Log::open(host.clone(), path.clone(), flushed.id, scope).await;
         let (log, writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
         let gap_cause = log.adopt_detached_entries().map(|id| {
             format!("the log continues after entry {}, which the state and the log lack", id.index)

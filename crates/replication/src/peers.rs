@@ -287,7 +287,10 @@ mod tests {
         let own_node = NodeId::Replica { group, index: 0 };
         network.add_node(own_node, 1, "own.invalid:1");
         let host = Host::real().with_file_system(Arc::new(SimulatedDisk::default()));
-        let (log, _writer) = Log::open(host.clone(), "/".into(), None).await.unwrap();
+        let (log, _writer) =
+            Log::open(host.clone(), "/".into(), None, crate::log::RecoveryScope::WholeLog)
+                .await
+                .unwrap();
         let endpoint = network.build_endpoint(host, own_node);
         let peers = Peers::new(
             endpoint,

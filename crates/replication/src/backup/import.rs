@@ -8,7 +8,7 @@ use crate::applier::{APPLIED_ID_KEY, decode_applied_id};
 use crate::context::LOG_DIRECTORY;
 use crate::format_version::{find_required_version, read_imported_version};
 use crate::history::StoredHistory;
-use crate::log::Log;
+use crate::log::{Log, RecoveryScope};
 use crate::payload::Proposal;
 use crate::types::{Entry, get_next_index};
 
@@ -50,7 +50,9 @@ pub async fn import_backup(
     let store = Store::open(directory).map_err(describe_error)?;
     let mut importer = store.begin_import();
     let log_path = directory.create_subdirectory(LOG_DIRECTORY).map_err(describe_error)?;
-    let opened = Log::open(directory.get_host().clone(), log_path, flushed_id).await;
+    let opened =
+        Log::open(directory.get_host().clone(), log_path, flushed_id, RecoveryScope::WholeLog)
+            .await;
     let (log, writer) = opened.map_err(describe_error)?;
     let mut tasks = JoinSet::new();
     tasks.spawn(writer);

@@ -6,7 +6,7 @@ use super::import::{ImportedBackup, RESTORE_MARKER_FILE, find_cold_segment};
 use super::{CHUNK_BYTES, LogPosition};
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
-use crate::log::{Log, inspect_log};
+use crate::log::{Log, RecoveryScope, inspect_log};
 use crate::types::get_next_index;
 use crate::{ReplicatedState, ReplicationError, StateMachine};
 
@@ -29,7 +29,9 @@ async fn open_log(
 ) -> Result<(Log, u64), ReplicationError> {
     let path = directory.create_subdirectory(LOG_DIRECTORY)?;
     let flushed_id = FlushedState::new(store.get_flushed_snapshot()).id;
-    let opened = Log::open(directory.get_host().clone(), path.clone(), flushed_id).await;
+    let opened =
+        Log::open(directory.get_host().clone(), path.clone(), flushed_id, RecoveryScope::WholeLog)
+            .await;
     let (log, _writer) = opened.map_err(|cause| ReplicationError::Log { path, cause })?;
     Ok((log, get_next_index(flushed_id)))
 }

@@ -7,7 +7,7 @@ use buttonwood_runtime::{DIRECT_IO_ALIGNMENT_BYTES, FileSystem};
 
 use super::read_locations;
 use super::record::{Record, encode_record};
-use super::recovery::recover_log;
+use super::recovery::{RecoveryScope, recover_log};
 use super::segment::get_segment_path;
 use crate::types::{LogId, get_next_index};
 
@@ -40,7 +40,8 @@ pub fn check_recovery(image: &LogImage, file_system: &dyn FileSystem) -> std::io
         bytes.resize(bytes.len().next_multiple_of(DIRECT_IO_ALIGNMENT_BYTES), 0);
         file_system.create(&get_segment_path(directory, sequence))?.write_at(0, &bytes)?;
     }
-    let index = recover_log(file_system, directory, flushed_id)?.index;
+    let index =
+        recover_log(file_system, directory, flushed_id, RecoveryScope::RecentSegments)?.index;
     assert!(index.contains(flushed_id));
     let entries = read_locations(&index.select_entries(0..u64::MAX, usize::MAX).0)?;
     let expected = get_next_index(index.get_purged_id())..get_next_index(index.get_last_id());

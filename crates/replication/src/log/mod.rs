@@ -29,7 +29,7 @@ use tokio::time::Instant;
 
 use self::index::Index;
 use self::record::Record;
-pub(crate) use self::recovery::inspect_log;
+pub(crate) use self::recovery::{RecoveryScope, inspect_log};
 pub(crate) use self::scan::LogScan;
 use self::segment::Location;
 use self::writer::{SealedSegment, SegmentPool, run_writer};
@@ -113,12 +113,13 @@ impl Log {
         host: Host,
         directory: PathBuf,
         flushed_id: Option<LogId>,
+        scope: RecoveryScope,
     ) -> io::Result<(Self, impl Future<Output = ()> + Send + 'static)> {
         let (file_system, path) = (host.get_file_system().clone(), directory.clone());
         let random = host.clone();
         let recover = move || {
             recovery::rewrite_cached_segment(&*file_system, &path)?;
-            let recovered = recovery::recover_log(&*file_system, &path, flushed_id)?;
+            let recovered = recovery::recover_log(&*file_system, &path, flushed_id, scope)?;
             let salt = recovered.salt.unwrap_or_else(|| random.get_random_u64());
             recovery::save_salt(&*file_system, &path, salt);
             io::Result::Ok((recovered, salt))

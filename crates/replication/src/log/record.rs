@@ -102,6 +102,22 @@ pub(super) fn decode_record(sequence: u64, bytes: &[u8]) -> Option<(Record, usiz
     Some((record, HEADER_BYTES + payload.len()))
 }
 
+/// Returns the index of the first entry in `prefix`, the first bytes of
+/// segment `sequence`. The entry itself may be cut off, so its checksum is not verified.
+pub(super) fn peek_first_index(sequence: u64, mut prefix: &[u8]) -> Option<u64> {
+    let mut is_in_use = false;
+    while let Some((record, length)) = decode_record(sequence, prefix) {
+        if let Record::Entry { entry, .. } = record {
+            return Some(entry.id.index);
+        }
+        (is_in_use, prefix) = (matches!(record, Record::HardState(_)), &prefix[length..]);
+    }
+    // Only an entry follows a hard state without a padding. Other bytes may be of the file's earlier use.
+    let mut payload = prefix.get(HEADER_BYTES..).filter(|_| is_in_use)?;
+    let (_tag, previous_id) = <(u8, Option<LogId>)>::deserialize(&mut payload).ok()?;
+    previous_id.map_or(Some(0), |id| id.index.checked_add(1))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

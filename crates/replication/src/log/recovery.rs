@@ -14,7 +14,7 @@ use buttonwood_storage::{DataDirectory, StorageError};
 
 use super::index::Index;
 use super::reader::SegmentContents;
-use super::record::Record;
+use super::record::{Record, peek_first_index};
 use super::segment::{Location, Segment, get_segment_path, parse_segment_name};
 use super::writer::SealedSegment;
 use crate::checksummed_file::{read_value, save_value};
@@ -25,6 +25,19 @@ use crate::types::{Entry, HardState, LogId, get_next_index};
 /// Of the file beside the log's directory that has a copy of the salt, without which the batches after
 /// a damaged first one cannot be found.
 const SALT_EXTENSION: &str = "salt";
+
+/// Holds a history, a hard state and the start of an entry.
+const PEEK_BYTES: u64 = 16 << 10;
+
+/// Which segments a start reads.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum RecoveryScope {
+    /// A damaged state may need any entry.
+    WholeLog,
+    /// Those from shortly before the flushed state on, unless they are damaged. The entries of earlier
+    /// ones count as purged. They are most of the log, and only a long absent follower would need them.
+    RecentSegments,
+}
 
 #[derive(Default)]
 pub(super) struct RecoveredLog {
@@ -77,16 +90,55 @@ pub(super) fn save_salt(file_system: &dyn FileSystem, directory: &Path, salt: u6
     }
 }
 
-/// Reads all segments in `directory`. `flushed_id` is the last entry in the flushed state.
+/// Reads the segments in `directory`. `flushed_id` is the last entry in the flushed state.
 pub(super) fn recover_log(
     file_system: &dyn FileSystem,
     directory: &Path,
     flushed_id: Option<LogId>,
+    scope: RecoveryScope,
+) -> io::Result<RecoveredLog> {
+    let open = |sequence| Segment::open(file_system, directory, sequence).map(Arc::new);
+    let segments = list_sequences(file_system, directory)?.into_iter().map(open);
+    let segments: Vec<_> = segments.collect::<io::Result<_>>()?;
+    if let Some(id) = flushed_id.filter(|_| scope == RecoveryScope::RecentSegments)
+        && let (old @ [_, ..], recent) = segments.split_at(count_old_segments(&segments, id))
+        && let mut log = replay_segments(file_system, directory, recent, flushed_id)?
+        && log.is_self_contained(id)
+    {
+        let end_index = get_next_index(log.index.get_purged_id());
+        let seal = |segment: &Arc<Segment>| SealedSegment {
+            sequence: segment.sequence,
+            capacity_bytes: segment.capacity_bytes,
+            end_index,
+            has_unreadable_blocks: false,
+        };
+        log.segments.splice(..0, old.iter().map(seal));
+        return Ok(log);
+    }
+    replay_segments(file_system, directory, &segments, flushed_id)
+}
+
+/// Counts the segments before the last two that seem to start at or before `flushed_id`. The second one
+/// spares a slightly lagging follower a snapshot.
+fn count_old_segments(segments: &[Arc<Segment>], flushed_id: LogId) -> usize {
+    let is_covered = |segment: &Segment| {
+        let prefix = segment.read_range(0..segment.capacity_bytes.min(PEEK_BYTES)).ok();
+        let index = prefix.and_then(|prefix| peek_first_index(segment.sequence, &prefix));
+        index.is_some_and(|index| index <= flushed_id.index)
+    };
+    (0..segments.len()).rev().filter(|offset| is_covered(&segments[*offset])).nth(1).unwrap_or(0)
+}
+
+fn replay_segments(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    segments: &[Arc<Segment>],
+    flushed_id: Option<LogId>,
 ) -> io::Result<RecoveredLog> {
     let salt = read_value(file_system, &directory.with_extension(SALT_EXTENSION)).ok().flatten();
     let mut log = RecoveredLog { salt, ..RecoveredLog::default() };
-    for sequence in list_sequences(file_system, directory)? {
-        log.replay_segment(Arc::new(Segment::open(file_system, directory, sequence)?), flushed_id)?;
+    for segment in segments {
+        log.replay_segment(segment.clone(), flushed_id)?;
     }
     log.index.restart_unless_containing(flushed_id);
     // Other entries conflict with the flushed state, or a later leader has replaced them.
@@ -106,7 +158,12 @@ pub(crate) struct LogSummary {
 /// Reads the log of `directory` without its store. Blocks.
 pub(crate) fn inspect_log(directory: &DataDirectory) -> Result<LogSummary, StorageError> {
     let path = directory.create_subdirectory(LOG_DIRECTORY)?;
-    let log = recover_log(&**directory.get_host().get_file_system(), &path, None);
+    let log = recover_log(
+        &**directory.get_host().get_file_system(),
+        &path,
+        None,
+        RecoveryScope::WholeLog,
+    );
     let log = log.map_err(|cause| StorageError::Io { operation: "read", path, cause })?;
     Ok(LogSummary {
         may_have_entries: log
@@ -118,6 +175,18 @@ pub(crate) fn inspect_log(directory: &DataDirectory) -> Result<LogSummary, Stora
 }
 
 impl RecoveredLog {
+    /// Returns whether earlier segments could only add entries that the flushed state contains. A log of
+    /// release 0.2.0 or earlier is compared with its peers', so it needs those too.
+    fn is_self_contained(&self, flushed_id: LogId) -> bool {
+        self.index.contains_entry(flushed_id)
+            && self.index.get_purged_id().is_some()
+            && self.detached_index.is_none()
+            && self.fragments.is_empty()
+            && self.hard_state_sequence.is_some()
+            && self.history.as_ref().is_some_and(|stored| !stored.history.is_legacy())
+            && self.segments.iter().all(|segment| !segment.has_unreadable_blocks)
+    }
+
     /// Returns the index that `entry` continues, truncated after `previous_id`.
     fn select_index(
         &mut self,

@@ -34,7 +34,10 @@ fn build_entry(term: u64, index: u64, length: usize) -> Entry {
 impl OpenLog {
     async fn open(disk: SimulatedDisk, flushed_id: Option<LogId>) -> Self {
         let host = Host::real().with_file_system(Arc::new(disk.clone()));
-        let (log, writer) = Log::open(host, DIRECTORY.into(), flushed_id).await.unwrap();
+        let (log, writer) =
+            Log::open(host, DIRECTORY.into(), flushed_id, RecoveryScope::RecentSegments)
+                .await
+                .unwrap();
         Self { log, disk, _writer: JoinSet::from_iter([writer]) }
     }
 
@@ -97,7 +100,9 @@ async fn entries_written_through_the_ring_and_the_thread_in_turn_are_recovered()
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join(DIRECTORY);
     std::fs::create_dir(&path).unwrap();
-    let open_log = async || Log::open(Host::real(), path.clone(), None).await.unwrap();
+    let open_log = async || {
+        Log::open(Host::real(), path.clone(), None, RecoveryScope::WholeLog).await.unwrap()
+    };
     let (log, writer) = open_log().await;
     let mut writer = JoinSet::from_iter([writer]);
     log.enable_write_ring();
@@ -316,6 +321,56 @@ async fn a_log_that_lacks_the_flushed_entry_restarts_after_it() {
         assert_eq!(recovered.log.get_last_id(), Some(flushed_id));
         assert_eq!(recovered.read_all().await, []);
     }
+}
+
+/// Returns a log of a history, with 60 entries of 40 kB in several segments.
+async fn create_long_log() -> OpenLog {
+    let open = OpenLog::open(create_disk(), None).await;
+    let history = crate::history::History::default().create_branch(7, None);
+    open.log.set_history(&StoredHistory { history, ..StoredHistory::default() });
+    for index in 0..60 {
+        if index % 5 == 0 {
+            open.log.start_new_segment();
+        }
+        open.append_synced(vec![build_entry(1, index, 40_000)]).await;
+    }
+    open
+}
+
+#[tokio::test]
+async fn a_start_skips_the_segments_long_before_the_flushed_entry_and_keeps_all_later_entries() {
+    let open = create_long_log().await;
+    let entries = open.read_all().await;
+    for (flushed_index, first_index) in [(3, 0), (9, 0), (10, 5), (42, 35), (59, 50)] {
+        let mut disk = open.disk.copy();
+        // The second start follows the writes of the first.
+        for _ in 0..2 {
+            let restarted = OpenLog::open(disk, Some(entries[flushed_index].id)).await;
+            assert!(restarted.read_all().await == entries[first_index..], "{flushed_index}");
+            assert_eq!(restarted.log.get_history(), open.log.get_history());
+            restarted.log.rewrite_hard_state(false);
+            restarted.log.wait_until_synced().await.unwrap();
+            disk = restarted.disk.copy();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_start_reads_the_whole_log_if_it_has_a_gap_or_the_state_is_damaged() {
+    let open = create_long_log().await;
+    let entries = open.read_all().await;
+    let host = Host::real().with_file_system(Arc::new(open.disk.copy()));
+    let opening = Log::open(host, DIRECTORY.into(), Some(entries[42].id), RecoveryScope::WholeLog);
+    assert!(opening.await.unwrap().0.read_entries(0..u64::MAX, usize::MAX).await == entries);
+
+    let Location { segment, range } =
+        open.log.lock_state().index.select_entries(51..52, 1).0[0].clone();
+    let (disk, path) =
+        (open.disk.copy(), segment::get_segment_path(DIRECTORY.as_ref(), segment.sequence));
+    disk.corrupt_byte(&path, range.start + 100).unwrap();
+    let restarted = OpenLog::open(disk, Some(entries[42].id)).await;
+    assert!(restarted.read_all().await == entries[..51]);
+    assert_eq!(restarted.log.adopt_detached_entries(), Some(entries[51].id));
 }
 
 #[tokio::test]
