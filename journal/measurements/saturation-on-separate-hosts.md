@@ -61,3 +61,10 @@ The failed test's faults ran 38 more times on `f8a2e600`, with four or five netw
 In the compressed runs, the chain that no fault targets was certified again within 4.4 s of the last excused fault, except once after 7.7 s, when remounting the disk had also taken 13 s.
 
 On such a slow machine the trace's first lie took up to 40 s, because it races the honest replicas for a height. The later faults wait for it, and then all start at once. That may explain the overlap, but not the 10 s.
+
+## Further questions for separate machines
+
+5. With AVX2 signatures and paged maps, what do the main threads of the two busiest sequencers do at the growth target's peak, and how much of that target passes?
+6. Do handovers end in a long run on shared machines, and are there elections without a fault?
+7. What is the highest rate of 300 chains on 24 hosts?
+8. At 4,000 chains under load, which one machine cannot carry: how long do a killed sequencer and the operator's commands take?
