@@ -5,7 +5,7 @@
 
 import { createInterface } from "node:readline";
 import {
-  buildRustProgram,
+  buildRustExample,
   importSdk,
   isControl,
   runScript,
@@ -19,7 +19,7 @@ const INTERVAL_MS = process.env.INTERVAL_MS ?? (isControl ? "200" : "2");
 const TIMEOUT_MS = 65_000;
 
 await runScript(async () => {
-  const program = buildRustProgram(new URL("select_subscriber.rs", import.meta.url));
+  const program = buildRustExample("select_subscriber");
   const { Client } = await importSdk();
   const devnet = await startDevnet(2);
   const client = await Client.connect(devnet);

@@ -12,7 +12,7 @@ import { connect, createServer } from "node:net";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import {
-  buildRustProgram,
+  buildRustExample,
   getExecutable,
   isControl,
   runScript,
@@ -40,7 +40,7 @@ async function startForwarder(url) {
 }
 
 await runScript(async () => {
-  const program = buildRustProgram(new URL("submit_worker.rs", import.meta.url));
+  const program = buildRustExample("submit_worker");
   const devnet = await startDevnet(2);
   const urls = await Promise.all(devnet.urls.map(startForwarder));
   async function startWorker() {

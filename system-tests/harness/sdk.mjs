@@ -4,17 +4,14 @@ import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import {
   appendFileSync,
-  cpSync,
   existsSync,
-  mkdirSync,
   mkdtempSync,
   readFileSync,
   readdirSync,
   rmSync,
-  writeFileSync,
 } from "node:fs";
 import { tmpdir } from "node:os";
-import { basename, join, resolve } from "node:path";
+import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
@@ -55,22 +52,11 @@ export function importSdk(module = "index") {
   return import(pathToFileURL(join(getSdkDirectory(), `src/${module}.js`)));
 }
 
-/** Builds the file at `sourceUrl` against the checkout's Rust SDK, and returns the executable. */
-export function buildRustProgram(sourceUrl) {
-  const name = basename(sourceUrl.pathname, ".rs");
-  const checkout = getDirectory("BUTTONWOOD_CHECKOUT");
-  const project = join(temporaryDirectory, name);
-  const targetDirectory = process.env.CARGO_TARGET_DIR ?? join(project, "target");
-  mkdirSync(join(project, "src"), { recursive: true });
-  cpSync(sourceUrl, join(project, "src/main.rs"));
-  cpSync(join(checkout, "Cargo.lock"), join(project, "Cargo.lock"));
-  const manifest = `[package]\nname = "${name}"\nversion = "0.1.0"\nedition = "2024"\n[workspace]\n[dependencies]
-buttonwood-client = { path = "${checkout}/crates/client" }\ntokio = { version = "1", features = ["full"] }
-futures = "0.3"\nserde_json = "1"\n`;
-  writeFileSync(join(project, "Cargo.toml"), manifest);
-  const env = { ...process.env, CARGO_TARGET_DIR: targetDirectory };
-  execFileSync("cargo", ["build", "--release", "--quiet"], { cwd: project, env, stdio: "pipe" });
-  return join(targetDirectory, "release", name);
+/** Builds an example of the Rust SDK, and returns its executable. `--workspace` reuses the tests' build. */
+export function buildRustExample(name) {
+  const cwd = getDirectory("BUTTONWOOD_CHECKOUT");
+  execFileSync("cargo", ["build", "--quiet", "--workspace", "--example", name], { cwd });
+  return resolve(cwd, process.env.CARGO_TARGET_DIR ?? "target", "debug/examples", name);
 }
 
 export function getExecutable() {
