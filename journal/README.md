@@ -51,6 +51,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Rogue members](testing/rogue-members.md)
 - [Second checker](testing/second-checker.md)
 - [Deterministic simulation](testing/simulation.md)
+- [One harness for the system tests, and a shorter CI](testing/system-tests.md)
 - [Four client tests that had become weaker](testing/tightened-client-tests.md)
 - [What the network code assumes of its libraries](testing/tls-and-rpc-assumptions.md)
 - [Checking the upgrade from 0.1.0](testing/upgrade-check.md)
