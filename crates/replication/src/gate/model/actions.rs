@@ -22,6 +22,17 @@ pub fn list_actions(group: &Group, bounds: &Bounds, actions: &mut Vec<Action>) {
         }
     }
     list_disk_faults(group, bounds, actions);
+    if bounds.weakening == Some(Weakening::Demotion) {
+        // Only replica 2 is demoted. Process 3 replaces replica 0.
+        for (process, voter) in [(0, 1), (1, 0), (1, 3)] {
+            if voter < group.processes.len() {
+                actions.extend([
+                    Action::Demote { process, voter },
+                    Action::Promote { process, voter },
+                ]);
+            }
+        }
+    }
 }
 
 /// Only a crash distinguishes unsynced entries from those whose acknowledgement is never used.

@@ -5,6 +5,8 @@ use super::{Bounds, DiskFault, Weakening};
 use crate::gate::Report;
 use crate::types::list_peers;
 
+const DEMOTED_INDEX: u8 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Body {
     Vote { term: u8, log: Log },
@@ -70,6 +72,15 @@ pub enum Action {
     Replace {
         index: u8,
         log: Log,
+    },
+    /// In one step, which no real protocol improves on.
+    Demote {
+        process: usize,
+        voter: usize,
+    },
+    Promote {
+        process: usize,
+        voter: usize,
     },
 }
 
@@ -199,6 +210,20 @@ impl Group {
                 (restored.term, restored.voted_for) = (term, None);
                 self.restart_process(process, log, bounds);
             }
+            Action::Demote { process, voter } => {
+                let [own, other] = [process, voter].map(|index| &self.processes[index]);
+                let is_covered =
+                    own.term <= other.term && own.log.get_last_id() <= other.log.get_last_id();
+                let is_allowed = is_covered && own.may_campaign && other.may_campaign;
+                (is_allowed && self.are_connected(process, voter, bounds)).then_some(())?;
+                self.processes[voter].covered_process = Some(process as u8);
+                self.processes[process].demoted_index = Some(DEMOTED_INDEX);
+            }
+            Action::Promote { process, voter } => {
+                self.are_connected(process, voter, bounds).then_some(())?;
+                self.processes[voter].covered_process = None;
+                self.processes[process].demoted_index = None;
+            }
             Action::Replace { index, log } => {
                 self.disk_fault_count += 1;
                 let incarnation = match bounds.reuses_incarnation {
@@ -272,6 +297,10 @@ impl Group {
                 || peer.has_other_credential(index, incarnation, process.get_credential()))
     }
 
+    fn are_connected(&self, process: usize, peer: usize, bounds: &Bounds) -> bool {
+        !self.is_fenced(process, peer, bounds) && !self.is_fenced(peer, process, bounds)
+    }
+
     fn send_message(
         &mut self,
         mut message: Message,
@@ -312,8 +341,13 @@ impl Group {
         }
         let records_reply = is_awaited && !self.is_fenced(receiver, sender, bounds);
         let sender_index = self.processes[sender].index;
+        let [from, to] = [sender, receiver].map(|index| &self.processes[index]);
+        let is_covered = from.covered_process == Some(receiver as u8);
+        let is_demoted =
+            from.demoted_index == Some(to.index) || to.demoted_index == Some(from.index);
         let process = &mut self.processes[receiver];
         match body {
+            Body::Vote { .. } | Body::Append { .. } if is_demoted => return None,
             Body::Vote { term, log } => {
                 process.handle_vote(sender_index, term, log).then_some(())?;
                 if records_reply {
@@ -348,14 +382,12 @@ impl Group {
                 let (term, last_log_id) = (term.into(), log.get_last_id());
                 let report =
                     Report { term, last_log_id, incarnations: incarnations.map(u64::from) };
-                if receive_report(
-                    process,
-                    sender_index,
-                    nonce,
-                    report,
-                    credentials,
-                    bounds.weakening,
-                ) {
+                let mut weakening = bounds.weakening;
+                if is_covered {
+                    (process.demoted_index, weakening) =
+                        (Some(DEMOTED_INDEX), Some(Weakening::OnePeer));
+                }
+                if receive_report(process, sender_index, nonce, report, credentials, weakening) {
                     self.expire_nonce(receiver);
                 }
             }

@@ -32,6 +32,8 @@ enum DiskFault {
 enum Weakening {
     NoGate,
     OnePeer,
+    /// Two replicas may demote the third, and one that restarts then asks only the other.
+    Demotion,
     NoTermFloor,
     NoLogFloor,
     NoNonce,
@@ -263,6 +265,15 @@ fn rebuilds_of_two_replicas_are_safe_only_one_after_the_other() {
 fn a_forgotten_fence_is_safe_only_with_reported_incarnations() {
     assert_safe(REPLACEMENT_THEN_ROLLBACK, 1);
     assert_unsafe(REPLACEMENT_THEN_ROLLBACK, Weakening::NoReportedIncarnations);
+}
+
+/// See `journal/replication/reboot-beside-a-dead-host.md`.
+#[test]
+fn asking_only_the_voters_is_safe_until_one_is_replaced() {
+    let bounds = Bounds { weakening: Some(Weakening::Demotion), ..ROLLBACK };
+    assert_safe(bounds, 1);
+    assert_safe(Bounds { max_term: 1, max_restart_count: 1, ..bounds }, 1);
+    assert_unsafe(Bounds { max_term: 1, ..REPLACEMENT_THEN_ROLLBACK }, Weakening::Demotion);
 }
 
 #[test]

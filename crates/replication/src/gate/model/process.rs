@@ -70,6 +70,10 @@ pub struct Process {
     pub watermark: Option<Report>,
     /// What a supervised process has committed as a leader, until it has synced that too.
     pub unsynced_commit: Option<LogId>,
+    /// Only with `Weakening::Demotion`: the replica with which this one exchanges no vote or entry.
+    pub demoted_index: Option<u8>,
+    /// Likewise: the process that has demoted the third replica, and whose gate needs only this one's report.
+    pub covered_process: Option<u8>,
 }
 
 impl Process {
@@ -90,6 +94,8 @@ impl Process {
             may_campaign: false,
             watermark: None,
             unsynced_commit: None,
+            demoted_index: None,
+            covered_process: None,
         }
     }
 
@@ -123,7 +129,7 @@ impl Process {
     pub fn restart(&mut self, log: Log) {
         (self.log, self.synced_length) = (log, log.get_length());
         (self.role, self.may_campaign) = (Role::Follower, false);
-        self.unsynced_commit = None;
+        (self.unsynced_commit, self.demoted_index, self.covered_process) = (None, None, None);
         self.gate = Gate::new(self.index, CURRENT_NONCE);
     }
 
