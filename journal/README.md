@@ -109,6 +109,8 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [The log archive, and recoveries from what is left](replication/log-archive.md)
 - [The log's envelope](replication/log-envelope.md)
 - [Restarting every replica at once](replication/mass-restart.md)
+- [A reboot beside a dead host](replication/reboot-beside-a-dead-host.md)
+- [Recorded generations](replication/recorded-generations.md)
 - [Recovery of a whole network](replication/network-recovery.md)
 - [Probes on a symptom](replication/probes-on-a-symptom.md)
 - [The Raft gate: openraft stays](replication/raft-gate.md)

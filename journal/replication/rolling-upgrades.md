@@ -28,6 +28,13 @@
 
 The price is that a workspace build of `buttonwood` contains version 5's decoders. It never uses them: it negotiates 4, and it refuses an entry by its version, whether or not it can decode it. `cargo install` has none of that code.
 
+## Measurements
+
+The drill in a debug build, with 4 chains at 210 transfers/s, on three cores of a machine with a load average near 200: nine host restarts of 5 to 6 s each, and a finalization of 1.1 s.
+None of 21,034 rows missed its deadline. The p99 was 549 ms, the slowest took 752 ms, and the last quarter, after the finalization, had a p99 of 402 ms.
+
+The first build command in the runbook, `--features buttonwood/next-version`, built no second executable: Cargo took it for a feature of the package's dependency on itself.
+
 ## Not built
 
 The machines cannot read the active version yet, and no message has a field that depends on a connection's version. Both are additions that only the next release needs, and its predecessor does not see them.

@@ -1,5 +1,5 @@
-// A client that has read a registry change rejects every response after a recovery has lost that change.
-// Its error is retriable, although only a new client succeeds.
+// A client that has read a registry change must adopt the registry of a recovery that has lost that change.
+// It used to reject every response with a retriable error.
 //
 // The control makes no registry change after the copy of `deployment`.
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::Genesis;
+use buttonwood_protocol::{Genesis, PublicKey};
 use buttonwood_replication::{AppliedMark, CheckpointMark, StateMachine};
 use buttonwood_runtime::Host;
 use buttonwood_storage::Store;
@@ -147,6 +147,16 @@ impl StateMachine for Machine {
             RecoveryCommand::from_bytes(command),
             None | Some(RecoveryCommand::Resume { .. } | RecoveryCommand::ResumeWithRevert { .. })
         )
+    }
+
+    fn find_next_aggregator_key(command: &[u8]) -> Option<PublicKey> {
+        match RecoveryCommand::from_bytes(command)? {
+            RecoveryCommand::Resume { rotation: entry, .. }
+            | RecoveryCommand::ResumeWithRevert { revert: entry, .. } => {
+                entry.update.change.get_rotation().map(|(_, key)| key)
+            }
+            _ => None,
+        }
     }
 
     fn prepare_flush(&mut self, store: &mut Store) {

@@ -16,7 +16,7 @@ use crate::arguments::GlobalOptions;
 use crate::connection::open_deployment;
 use crate::devnet::Devnet;
 use crate::failure::{Failure, FailureClass};
-use crate::output::format_time;
+use crate::output::{format_time, print_notice};
 use crate::supervisor_lock::LOCK_FILE;
 
 #[derive(Subcommand)]
@@ -201,11 +201,19 @@ pub async fn restore_host(
     let failures = results.iter().filter_map(|(node, result)| {
         Some(json!({ "node": node.to_string(), "cause": result.as_ref().err()?.to_string() }))
     });
+    let resumed_replicas = list_replicas(RestoreOutcome::KeptAfterResumption);
+    if let Some(node) = resumed_replicas.first() {
+        print_notice(&format!(
+            "{node} has already resumed from this cut, so a further `accept-loss` would return to \
+             its latest checkpoint instead; to return to this cut again, move its data away"
+        ));
+    }
     let report = json!({
         "cut_sequence": backup.get_cut().sequence,
         "cut_time": format_time(backup.get_cut().time_ms),
+        "has_aggregator_resumed": !resumed_replicas.is_empty(),
         "restored_count": list_replicas(RestoreOutcome::Restored).len(),
-        "kept_replicas": list_replicas(RestoreOutcome::Kept),
+        "kept_replicas": ([resumed_replicas, list_replicas(RestoreOutcome::Kept)].concat()),
         "missing_replicas": missing_replicas,
         "failed_replicas": Vec::from_iter(failures),
     });

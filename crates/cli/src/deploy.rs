@@ -3,6 +3,7 @@
 mod upgrade;
 mod zone_report;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -79,6 +80,9 @@ enum DeployCommand {
         /// Only print the plan
         #[arg(long)]
         dry_run: bool,
+        /// Accept that one of several zones gets two replicas of a group, so that its loss stops the group
+        #[arg(long)]
+        accept_zone_majority: bool,
     },
     /// Serve the hosts' bundles, rebuild dead hosts and move sequencers by load, until SIGTERM or Ctrl-C
     Controller {
@@ -152,6 +156,10 @@ pub async fn run_command(
                 deployment.check_is_not_early_copy().map_err(Failure::from_admin_error)?;
             }
             let operator = Operator::new(&deployment)?;
+            operator
+                .check_archive_is_unused(force, deadline)
+                .await
+                .map_err(Failure::from_admin_error)?;
             operator.initialize_network(deadline).await.map_err(Failure::from_admin_error)?;
             operator.wait_until_ready(deadline).await.map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))
@@ -176,11 +184,12 @@ pub async fn run_command(
         DeployCommand::FinalizeUpgrade { dry_run } => {
             finalize_upgrade(&open_deployment(root).await?, dry_run, deadline).await
         }
-        DeployCommand::Apply { topology_file, dry_run } => {
+        DeployCommand::Apply { topology_file, dry_run, accept_zone_majority } => {
             apply_topology_file(
                 &open_with_hosts(root).await?,
                 &topology_file,
                 dry_run,
+                accept_zone_majority,
                 options.get_timeout(),
             )
             .await
@@ -298,15 +307,15 @@ async fn open_with_hosts(root: &Path) -> Result<Deployment, Failure> {
     Ok(deployment)
 }
 
-fn check_zone_majorities(topology: &Topology) -> Result<(), Failure> {
-    let counts = topology.count_zone_majorities().map_err(Failure::from_admin_error)?;
+/// `counts` are of groups, by zone.
+pub fn check_zone_majorities(counts: &BTreeMap<String, usize>) -> Result<(), Failure> {
     let zones =
         Vec::from_iter(counts.iter().map(|(zone, count)| format!("{count} in zone {zone:?}")));
     if zones.is_empty() {
         return Ok(());
     }
     let message = format!(
-        "groups have a majority of their replicas in one zone ({}), so the loss of that zone stops them \
+        "groups would have a majority of their replicas in one zone ({}), so the loss of that zone stops them \
          until a recovery, which can lose confirmed payments; use three zones, or pass \
          --accept-zone-majority",
         zones.join(", ")
@@ -328,7 +337,9 @@ fn generate_bundles(
     }
     let topology = Topology::read(topology_file)?;
     if !accepts_zone_majority {
-        check_zone_majorities(&topology)?;
+        check_zone_majorities(
+            &topology.count_zone_majorities().map_err(Failure::from_admin_error)?,
+        )?;
     }
     let (hosts, zone_model) = (topology.hosts.clone(), ZoneModel::new(&topology));
     if topology.spec.object_store.is_some() && !topology.spec.has_archiver() {

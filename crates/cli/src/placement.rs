@@ -9,6 +9,7 @@ use buttonwood_deployment::{
 use buttonwood_protocol::NodeId;
 use serde_json::{Value, json};
 
+use crate::deploy::check_zone_majorities;
 use crate::failure::Failure;
 use crate::output::{print_notice, render_lines};
 use crate::signals::StopSignals;
@@ -30,12 +31,21 @@ pub async fn apply_topology_file(
     deployment: &Deployment,
     topology_file: &Path,
     is_dry_run: bool,
+    accepts_zone_majority: bool,
     timeout: Duration,
 ) -> Result<Value, Failure> {
     let topology = Topology::read_without_allocations(topology_file)?;
     if is_dry_run {
         let plan = TopologyPlan::compute(deployment, &topology);
-        return Ok(describe_plan(&plan.map_err(Failure::from_admin_error)?));
+        let plan = plan.map_err(Failure::from_admin_error)?;
+        if let Err(failure) = check_zone_majorities(&plan.new_zone_majorities) {
+            print_notice(&failure.message);
+        }
+        return Ok(describe_plan(&plan));
+    }
+    // `apply_topology` reports a plan's error, once it has the lock.
+    if !accepts_zone_majority && let Ok(plan) = TopologyPlan::compute(deployment, &topology) {
+        check_zone_majorities(&plan.new_zone_majorities)?;
     }
     let print_plan = |plan: &TopologyPlan| {
         render_lines(&describe_plan(plan)).iter().for_each(|line| print_notice(line))

@@ -114,6 +114,11 @@ impl Verifier {
             return Err(Failure::from_invalid_response(cause));
         }
         let mut registry = self.registry.lock();
+        // A recovery may have lost entries that this client has read. Nodes follow the same rule.
+        if let Some(successor) = registry.find_successor(&self.genesis, &info.registry_entries) {
+            let superseded = std::mem::replace(&mut *registry, Arc::new(successor));
+            *self.superseded_registry.lock() = Some((superseded, Instant::now()));
+        }
         for (index, entry) in info.registry_entries.iter().enumerate() {
             match registry.get_entries_after(Default::default()).get(index) {
                 Some(known) if known == entry => {}
@@ -173,7 +178,7 @@ impl Verifier {
                 result => return result.map_err(|cause| self.classify_failure(cause, check)),
             }
             // Boxed, because this rare path would otherwise enlarge every call's future.
-            let has_changed = || registry.get_version() < self.get_registry().get_version();
+            let has_changed = || !Arc::ptr_eq(&registry, &self.get_registry());
             is_latest = Box::pin(self.refresh_unless_changed(server, has_changed)).await?;
         }
     }

@@ -1,7 +1,8 @@
 //! The marker of a network that is not initialized yet. It is valid only in the directory that was generated.
 //!
 //! Initializing empty disks a second time resets the network. An earlier copy of the deployment has the
-//! same bytes as the original had, so only the file system's metadata can tell the two apart.
+//! same bytes as the original had, so only the file system's metadata can tell the two apart. A snapshot has
+//! the same metadata too, and then only the log archive shows that the network has run.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,9 +10,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use buttonwood_archiver::fetch_archive_status;
+use buttonwood_protocol::{GroupId, NodeId, list_replicas};
+use futures::future::try_join_all;
+use tokio::time::Instant;
+
 use crate::error::{IoContext, refuse_change};
 use crate::files::{PUBLIC_MODE, create_file, get_parent};
-use crate::{Deployment, DeploymentError, layout};
+use crate::retry::retry_until;
+use crate::{Deployment, DeploymentError, Operator, layout};
 
 /// Returns the inode number and creation time of `marker`, and of its directory, which a hard link lacks.
 fn describe_inodes(marker: &Path) -> io::Result<String> {
@@ -51,5 +58,46 @@ impl Deployment {
              --force, and delete the directory that this one was copied from",
             self.get_root().display()
         )))
+    }
+}
+
+impl Operator {
+    /// Fails if the aggregator's disks are empty although the log archive holds this network. Unless `is_forced`,
+    /// it waits until the archiver has read its store.
+    pub async fn check_archive_is_unused(
+        &self,
+        is_forced: bool,
+        deadline: Instant,
+    ) -> Result<(), DeploymentError> {
+        if self.deployment.is_initialized() || self.deployment.get_record(NodeId::Archiver).is_err()
+        {
+            return Ok(());
+        }
+        let condition =
+            "the archiver to find its store unused, which --force skips for a store that fails";
+        let group_count = retry_until(deadline, condition, || async {
+            let status = fetch_archive_status(self.get_endpoint()).await;
+            let status = status.map_err(|error| error.to_string())?;
+            let assumed_count = (is_forced && status.write_error.is_some()).then_some(0);
+            let cause = status.write_error.unwrap_or_else(|| "it is reading the store".to_owned());
+            status.group_count.or(assumed_count).ok_or(cause)
+        });
+        if group_count.await? == 0 {
+            return Ok(());
+        }
+        // The archiver may have copied the groups of an interrupted initialization.
+        let statuses = retry_until(deadline, "the aggregator's replicas", || {
+            try_join_all(
+                list_replicas(GroupId::Aggregator).map(|node| self.get_replica_status(node)),
+            )
+        });
+        if statuses.await?.iter().any(|status| status.last_log_index.is_some()) {
+            return Ok(());
+        }
+        Err(refuse_change(
+            "the log archive shows that this network was initialized before, and a second \
+             initialization would reset every balance; recover it with `buttonwood deploy \
+             assemble-backup`",
+        ))
     }
 }

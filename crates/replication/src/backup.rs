@@ -1,6 +1,7 @@
 //! The stream that copies a running replica, and its client. The vote is left out: the restart gate
 //! makes up for it.
 
+mod advance;
 mod editor;
 mod export;
 mod import;
@@ -18,6 +19,7 @@ use buttonwood_storage::{MAX_SNAPSHOT_PARTS, MAX_VALUE_BYTES, SnapshotParts};
 use buttonwood_transport::{Endpoint, Receiver, Sender, Service};
 use tokio::time::timeout;
 
+pub use self::advance::{has_running_replica_advanced, has_stopped_replica_advanced};
 pub use self::editor::BackupEditor;
 pub use self::export::{export_directory, export_empty_group};
 pub use self::import::{ImportedBackup, RESTORE_MARKER_FILE, import_backup};

@@ -35,6 +35,37 @@ impl Drop for Completion {
     }
 }
 
+impl LogStorage {
+    /// Precedes the append of `entries`, so that the log stores the history first.
+    fn record_irrevocable_entries(&self, entries: &[Entry]) {
+        let (Peers { history, endpoint, log, own_index, .. }, state) = (&*self.0, &self.1);
+        let keys = endpoint.get_aggregator_keys();
+        let has_new_key = || keys.last().is_some_and(|key| !history.has_run_under(key));
+        if history.is_irrevocable() && !has_new_key() {
+            return;
+        }
+        // A role proposes an irrevocable command only once its registry has the key of the last recovery.
+        let is_leader =
+            log.get_vote().is_some_and(|it| it.is_committed && it.voted_for == *own_index);
+        for Entry { id, payload } in entries {
+            if (!history.is_irrevocable() || is_leader && has_new_key())
+                && let Some(Proposal::Command(command)) = payload.to_proposal()
+                && state.is_irrevocable(&command)
+            {
+                history.mark_irrevocable(*id);
+                if is_leader {
+                    let next_key =
+                        state.find_next_aggregator_key(&command).filter(|key| !keys.contains(key));
+                    history.record_aggregator_keys(&Vec::from_iter(
+                        keys.iter().copied().chain(next_key),
+                    ));
+                }
+            }
+        }
+        history.adopt_peer_generation(&keys);
+    }
+}
+
 impl RaftLogReader<Types> for Log {
     async fn try_get_log_entries<R: RangeBounds<u64> + Send>(
         &mut self,
@@ -111,14 +142,7 @@ impl RaftLogStorage<Types> for LogStorage {
             let (host, active) = (self.0.endpoint.get_host(), active.clone());
             Box::pin(host.run_blocking(move || active.raise_directory(version))).await;
         }
-        for Entry { id, payload } in &entries {
-            if !self.0.history.is_irrevocable()
-                && matches!(payload.to_proposal(), Some(Proposal::Command(command)) if self.1.is_irrevocable(&command))
-            {
-                self.0.history.mark_irrevocable(*id);
-            }
-        }
-        self.0.history.record_aggregator_keys(&self.0.endpoint.get_aggregator_keys());
+        self.record_irrevocable_entries(&entries);
         self.0.log.append_entries(entries, || completion.report_success());
         Ok(())
     }

@@ -42,6 +42,8 @@ fn are_peers(client: NodeId, server: NodeId) -> bool {
 pub(crate) struct PeerRequest<T> {
     /// The sender's. A replica of another history answers only a probe.
     pub history_id: u64,
+    /// See [`History::get_generation`](crate::history::History::get_generation).
+    pub generation: Option<u64>,
     /// In an append or a heartbeat.
     pub leader_note: Option<LeaderNote>,
     pub body: T,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use buttonwood_protocol::PublicKey;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::Store;
 use parking_lot::Mutex as BlockingMutex;
@@ -27,9 +28,14 @@ pub trait StateMachine: Send + Sized + 'static {
 
     /// Returns whether a recovery can no longer be undone once its log holds `command`. One replica
     /// that has it then keeps two disks from before that recovery from running. It is called only until
-    /// it has returned true in a history.
+    /// it has returned true in a history, and again after a change of the aggregator's key.
     fn is_irrevocable(_command: &[u8]) -> bool {
         false
+    }
+
+    /// Returns the aggregator's key that an irrevocable `command` installs, which no registry lists before that.
+    fn find_next_aggregator_key(_command: &[u8]) -> Option<PublicKey> {
+        None
     }
 
     /// Tells the archiver how far the applied entries reach.
@@ -75,6 +81,7 @@ pub(crate) trait SharedState: Send + Sync {
     /// Returns a separate state of the same type, loaded from `store`. Blocks.
     fn load_separate_state(&self, store: Store) -> Arc<dyn SharedState>;
     fn is_irrevocable(&self, command: &[u8]) -> bool;
+    fn find_next_aggregator_key(&self, command: &[u8]) -> Option<PublicKey>;
     fn get_active_version(&self) -> &Arc<ActiveVersion>;
 }
 
@@ -126,6 +133,10 @@ impl<M: StateMachine> SharedState for TypedState<M> {
 
     fn is_irrevocable(&self, command: &[u8]) -> bool {
         M::is_irrevocable(command)
+    }
+
+    fn find_next_aggregator_key(&self, command: &[u8]) -> Option<PublicKey> {
+        M::find_next_aggregator_key(command)
     }
 }
 

@@ -155,17 +155,9 @@ async function writeLine(file: FileHandle, offset: number, line: string): Promis
   return offset + bytes.length;
 }
 
-/**
- * Throws if `connectClient` returns a registry that contradicts that of `client`, which then rejects
- * every response. The feed never adopts that registry, because a retired key may have signed it. A
- * failed connection decides nothing: the next error repeats it.
- */
-async function checkRegistry(client: Client, connectClient: () => Promise<Client>): Promise<void> {
-  const newClient = await connectClient().catch(() => undefined);
-  const index = client.registry.encodedEntries.findIndex((known, index) => {
-    const served = newClient?.registry.encodedEntries[index];
-    return served !== undefined && Buffer.compare(served, known) !== 0;
-  });
+/** Throws if `served` contradicts the entries of `known`, as after a recovery that has lost some. */
+function checkRegistry(known: Client["registry"], served: Client["registry"]): void {
+  const index = known === served ? -1 : known.findFork(served.encodedEntries);
   if (index < 0) return;
   const reason = `registry entry ${index + 1} is not the one that was read before; a recovery may have discarded that one, and epochs of the journal`;
   throw new ButtonwoodError("HISTORY_CHANGED", reason);
@@ -183,7 +175,8 @@ async function runFeed(): Promise<never> {
   const connectClient = () =>
     Client.connect({ urls, networkId, fetch: createNetworkFetch(networkId) });
   const client = await connectClient();
-  const network = client.registry.networkId;
+  const { registry } = client;
+  const network = registry.networkId;
   const journal = await openJournal(journalFile);
   const linePrefix = `${formatJson({ network, chain }).slice(0, -1)},`;
   const hashes = await openJournal(`${journalFile}.hashes`);
@@ -207,6 +200,7 @@ async function runFeed(): Promise<never> {
     try {
       if (lastLine) previousHash ??= await fetchLineHash(client, chain, lastLine);
       for await (const epoch of client.subscribeDeposits({ chain, fromHeight, previousHash })) {
+        checkRegistry(registry, client.registry);
         const { height, headerHash } = epoch;
         const deposits = epoch.deposits.filter(({ recipient }) => wallets.has(recipient));
         if (deposits.length > 0 || height % CURSOR_INTERVAL_EPOCHS === 0n) {
@@ -222,7 +216,10 @@ async function runFeed(): Promise<never> {
     } catch (error) {
       if (!(error instanceof ButtonwoodError && error.retriable)) throw error;
       console.error(error.message);
-      await checkRegistry(client, connectClient);
+      // `client` rejects every response if the lost entries rotate a key. A failed connection decides
+      // nothing: the next error repeats it.
+      const newClient = await connectClient().catch(() => client);
+      checkRegistry(registry, newClient.registry);
     }
   }
 }

@@ -141,14 +141,19 @@ export class Client {
           const cause = error instanceof Error ? error.cause : undefined;
           throw cause instanceof ButtonwoodError && cause.code === "WRONG_NETWORK" ? cause : error;
         });
-      const verifier = new Verifier(new Registry(networkId, info.encodedGenesis));
+      const verifier = new Verifier(new Registry(networkId, info.encodedGenesis), (registry) =>
+        fetch?.followRegistry?.(registry),
+      );
       verifier.acceptNetworkInfo(info, requestedAt);
       fetch?.followRegistry?.(verifier.registry);
       return new Client(caller, verifier);
     }, options);
   }
 
-  /** It advances whenever a response names a later version, and on `refreshRegistry`. */
+  /**
+   * It advances whenever a response names a later version, and on `refreshRegistry`. After a recovery
+   * that has lost some of its entries, it is another object.
+   */
   get registry(): Registry {
     return this.#verifier.registry;
   }
@@ -321,14 +326,15 @@ export class Client {
     };
     let pendingLists = [...entriesByChain.values()];
     while (pendingLists.some((entries) => entries.length > 0)) {
-      const { version } = this.registry;
+      const { registry } = this;
+      const { version } = registry;
       const workers = pendingLists.flatMap((entries) => {
         const sharedIterator = entries.values();
         const length = Math.min(entries.length, MAX_BATCH_OPERATIONS_IN_FLIGHT);
         return Array.from({ length }, () => submitEntries(sharedIterator));
       });
       await Promise.all(workers);
-      if (this.registry.version === version) break;
+      if (this.registry === registry && registry.version === version) break;
       pendingLists = [...entriesByChain.values()].map((entries) =>
         entries.filter(([index]) => predatesRotation(this.registry, results[index])),
       );

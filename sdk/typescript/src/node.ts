@@ -62,7 +62,8 @@ export function createNetworkFetch(networkId: string): NetworkFetch {
   async function createPin(url: URL): Promise<Pin> {
     const { network, encodedCertificate } = await fetchUnverifiedCertificate(url);
     checkProof(network !== undefined, `${url.host} sent no genesis with its certificate`);
-    const registry = knownRegistry ?? new Registry(networkId, network.encodedGenesis);
+    const known = knownRegistry ?? new Registry(networkId, network.encodedGenesis);
+    const registry = known.findSuccessor(network.encodedRegistryEntries) ?? known;
     registry.applyEntries(network.encodedRegistryEntries);
     const certificate = verifyTlsCertificate(registry, url, encodedCertificate);
     const dispatcher = new Agent({
@@ -109,7 +110,8 @@ export function createNetworkFetch(networkId: string): NetworkFetch {
   };
 
   function followRegistry(registry: Registry): void {
-    if (registry.version >= (knownRegistry?.version ?? 0)) knownRegistry = registry;
+    const isLater = registry.version >= (knownRegistry?.version ?? 0);
+    if (isLater || knownRegistry?.findSuccessor(registry.encodedEntries)) knownRegistry = registry;
   }
 
   return Object.assign(fetchWithLimiter, { followRegistry });

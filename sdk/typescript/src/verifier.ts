@@ -36,7 +36,8 @@ function measureIntervalMs(start: LocalTime, end: LocalTime): number {
 }
 
 export class Verifier {
-  readonly registry: Registry;
+  registry: Registry;
+  readonly #onReplace: ((registry: Registry) => void) | undefined;
   /** The latest checkpoint's time, with the local monotonic and wall clocks when it was read. */
   #clock: ({ timeMs: bigint } & LocalTime) | undefined;
   /** No server had shown a later checkpoint than that of `#clock` before this moment. */
@@ -44,8 +45,10 @@ export class Verifier {
   /** The fetches in flight, which concurrent callers share. */
   readonly #refreshes = new Map<Service, Promise<void>>();
 
-  constructor(registry: Registry) {
+  /** `onReplace` gets the registry of a recovery that has lost entries of the previous one. */
+  constructor(registry: Registry, onReplace?: (registry: Registry) => void) {
     this.registry = registry;
+    this.#onReplace = onReplace;
   }
 
   /** `info` answers a request that started at `requestedAt`. */
@@ -54,6 +57,11 @@ export class Verifier {
       equalBytes(info.encodedGenesis, this.registry.encodedGenesis),
       `the server is not in network ${this.registry.networkId}`,
     );
+    const successor = this.registry.findSuccessor(info.encodedRegistryEntries);
+    if (successor) {
+      this.registry = successor;
+      this.#onReplace?.(successor);
+    }
     this.registry.applyEntries(info.encodedRegistryEntries);
     if (info.encodedCheckpoint.length === 0) return;
     const signed = decodeValue(signedCheckpointCoder, info.encodedCheckpoint);

@@ -161,6 +161,21 @@ test("an entry needs the next version and the current operator key", () => {
   assert.deepEqual([registry.version, registry.getTokenListing("USD")], [2, listing]);
 });
 
+test("only a recovery that drops no rotation replaces a registry", () => {
+  const pause = signEntry(oldOperator, 1, { kind: "setChainActive", chain: 0, isActive: false });
+  const threshold = signEntry(oldOperator, 1, { kind: "setAttestationThreshold", threshold: 1 });
+  const handover = { kind: "rotateOperatorKey", key: newOperator.publicKey } as const;
+  const recovered = createRegistry(pause).findSuccessor([rotationEntry]);
+  assert.deepEqual(recovered?.encodedEntries, [rotationEntry]);
+  assert.equal(recovered.findSuccessor([pause]), undefined);
+  assert.equal(recovered.findSuccessor([rotationEntry]), undefined);
+  assert.equal(createRegistry(pause).findSuccessor([threshold]), undefined);
+  const rotated = createRegistry(signEntry(oldOperator, 1, handover));
+  assert.equal(rotated.findSuccessor([rotationEntry]), undefined);
+  const forged = signEntry(newOperator, 1, rotation, signRetirement(newAggregator));
+  assert.throws(() => createRegistry(pause).findSuccessor([forged]), /not signed/);
+});
+
 test("a change to any byte of an entry is refused", () => {
   for (const altered of iterateMutations(rotationEntry)) {
     assert.throws(() => createRegistry(altered), { code: "VERIFICATION_FAILED" });

@@ -81,6 +81,11 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
     trace.write(&directory.path().join("trace"))?;
     let last_time_ms = trace.transfers.last().map_or(0, |row| row.time_ms);
     let node_binary = find_node_binary(options.node_binary.as_deref())?;
+    let next_binary = options.upgrade_to.as_ref().map(|path| {
+        fs::canonicalize(path)
+            .with_context(|| format!("cannot find --upgrade-to {}", path.display()))
+    });
+    let next_binary = next_binary.transpose()?;
     let store_table = options.object_store.as_ref().map(fs::read_to_string).transpose();
     let store_table = store_table.context("cannot read --object-store")?;
     let site = Site::create(
@@ -101,11 +106,9 @@ pub fn run_drill(options: &DrillOptions) -> anyhow::Result<Value> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let steps = async {
-        match (options.disaster, &options.upgrade_to) {
+        match (options.disaster, &next_binary) {
             (Some(disaster), _) => drill.run_disaster(disaster).await,
-            (None, Some(next_binary)) => {
-                drill.run_upgrade(&std::path::absolute(next_binary)?).await
-            }
+            (None, Some(next_binary)) => drill.run_upgrade(next_binary).await,
             (None, None) => drill.run_steps().await,
         }
     };

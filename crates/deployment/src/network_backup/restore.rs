@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
 use buttonwood_protocol::{GroupId, KeyHolder, NodeId};
-use buttonwood_replication::{ImportedBackup, has_log_entries, list_cold_segments};
+use buttonwood_replication::{
+    has_log_entries, has_running_replica_advanced, has_stopped_replica_advanced, list_cold_segments,
+};
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, StorageError};
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
+use tokio::time::Instant;
 
 use super::NetworkBackup;
 use super::cut_check::check_cut_sequence;
@@ -19,13 +23,19 @@ use crate::backup::{BackupError, ObjectDirectory, has_files, run_isolated};
 use crate::error::IoContext;
 use crate::files::{create_directory, get_parent};
 use crate::layout::list_node_directories;
+use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, LoadedNode, layout};
+
+/// A replica locks its directory before it listens.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreOutcome {
     Restored,
     /// The replica has data of its own, or from an earlier run of the restore.
     Kept,
+    /// Likewise, of an aggregator replica that has since resumed from the backup's cut.
+    KeptAfterResumption,
     /// The replica has no data, and the backup has none for it.
     Missing,
 }
@@ -57,6 +67,20 @@ async fn restore_kept_objects(
 fn has_next_key(node: &LoadedNode) -> bool {
     let used_keys = node.get_registry().list_keys(KeyHolder::Aggregator);
     node.signing_keys.last().is_some_and(|key| !used_keys.contains(&key.get_public_key()))
+}
+
+async fn ask_running_replica(
+    node: &LoadedNode,
+    last_log_index: Option<u64>,
+) -> Result<bool, DeploymentError> {
+    let endpoint = node.create_local_client(Host::real());
+    let condition = format!("the running {} to say whether it has left the cut", node.config.node);
+    let ask = || async {
+        has_running_replica_advanced(&endpoint, last_log_index)
+            .await
+            .map_err(|error| error.to_string())
+    };
+    retry_until(Instant::now() + START_TIMEOUT, condition, ask).await
 }
 
 impl NetworkBackup {
@@ -95,25 +119,39 @@ impl NetworkBackup {
     ) -> Result<RestoreOutcome, BackupError> {
         let (path, target) = (get_group_path(&self.directory, group), node.get_data_path()?);
         let hash = self.manifest.file_hashes.get(&group).copied();
+        let (runtime, is_aggregator) =
+            (tokio::runtime::Handle::current(), group == GroupId::Aggregator);
         run_isolated(async move || {
             let source = SourceFile::new(&target);
             // The aggregator's data determines the cut.
-            let keep_data = |has_advanced: bool| match group != GroupId::Aggregator
-                || !has_advanced && hash.is_some_and(|hash| source.has_hash(&hash))
-            {
-                true => Ok(RestoreOutcome::Kept),
-                false => Err(BackupError::Exists(format!(
-                    "{} was not restored from this backup or has made checkpoints since, so a \
+            let is_from_backup = hash.is_some_and(|hash| source.has_hash(&hash));
+            let may_advance = is_aggregator && is_from_backup;
+            let keep_data =
+                |has_advanced: bool| match (!is_aggregator || is_from_backup, has_advanced) {
+                    (true, false) => Ok(RestoreOutcome::Kept),
+                    // This is a late restore of a chain, after `accept-loss`.
+                    (true, true) if !has_next_key(&node) => Ok(RestoreOutcome::KeptAfterResumption),
+                    _ => Err(BackupError::Exists(format!(
+                        "{} was not restored from this backup or has made checkpoints since, so a \
                      recovery would return to another cut; to recover, stop every host, then move \
                      away that directory and each one that is from another backup",
-                    target.display()
-                ))),
-            };
+                        target.display()
+                    ))),
+                };
             if has_files(&target) {
                 let directory =
                     match DataDirectory::open(&Host::real(), &target, node.get_identity()) {
                         // The replica runs.
-                        Err(StorageError::Locked { .. }) => return keep_data(false),
+                        Err(StorageError::Locked { .. }) if !may_advance => {
+                            return keep_data(false);
+                        }
+                        Err(StorageError::Locked { .. }) => {
+                            // This thread's runtime has no sockets.
+                            let (running, index) = (node.clone(), source.read_log_index());
+                            let answer = runtime
+                                .spawn(async move { ask_running_replica(&running, index).await });
+                            return keep_data(answer.await.expect("the call does not panic")?);
+                        }
                         result => result.map_err(io::Error::other).with_path("open", &target)?,
                     };
                 if has_log_entries(&directory)
@@ -121,10 +159,8 @@ impl NetworkBackup {
                     .map_err(io::Error::other)
                     .with_path("read", &target)?
                 {
-                    // Without a next key, this is a late restore of a chain, after `accept-loss`.
-                    let has_advanced = group == GroupId::Aggregator
-                        && has_next_key(&node)
-                        && ImportedBackup::has_advanced(&directory, source.read_log_index())
+                    let has_advanced = may_advance
+                        && has_stopped_replica_advanced(&directory, source.read_log_index())
                             .await
                             .map_err(io::Error::other)
                             .with_path("read", &target)?;

@@ -11,7 +11,7 @@ use super::{Hosting, Placement};
 use crate::error::refuse_spec;
 use crate::network_health::list_peers;
 use crate::replacement::is_at_host;
-use crate::topology::Replanner;
+use crate::topology::{Replanner, count_by_zone, find_majority_zones};
 use crate::{Deployment, DeploymentError, HostRole, HostSpec, Topology};
 
 #[derive(Clone, Debug)]
@@ -36,6 +36,8 @@ pub struct TopologyPlan {
     pub removed_nodes: Vec<NodeId>,
     /// The nodes whose settings change.
     pub restarted_nodes: Vec<NodeId>,
+    /// By zone, the groups that get a majority of their replicas there, and have none in any zone now.
+    pub new_zone_majorities: BTreeMap<String, usize>,
     pub(super) hosting: Hosting,
     pub(super) settings: SettingsChange,
     pub(super) needs_rebalancing: bool,
@@ -98,6 +100,16 @@ impl TopologyPlan {
         if needs_rebalancing {
             replanner.rebalance_hosts();
         }
+        let old_zones = locations.iter().filter_map(|(node, name)| {
+            let mut hosts = placement.hosting.hosts.iter().chain(&hosting.hosts);
+            Some((*node, hosts.find(|host| Some(&host.name) == name.as_ref())?.zone.as_str()))
+        });
+        let old_majorities = find_majority_zones(old_zones);
+        let mut majorities = find_majority_zones(
+            nodes.keys().map(|node| (*node, replanner.get_host(*node).zone.as_str())),
+        );
+        majorities.retain(|group, _| !old_majorities.contains_key(group));
+        let new_zone_majorities = count_by_zone(majorities.into_values());
         let moves = nodes.into_iter().map(|(node, source)| NodeMove {
             node,
             source,
@@ -116,6 +128,7 @@ impl TopologyPlan {
             added_hosts,
             removed_nodes,
             restarted_nodes,
+            new_zone_majorities,
             settings,
             needs_rebalancing,
             members,

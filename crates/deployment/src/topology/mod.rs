@@ -9,7 +9,7 @@ mod placement;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use buttonwood_protocol::{NodeId, ProtocolVersion, REPLICA_COUNT, SecretKey};
+use buttonwood_protocol::{GroupId, NodeId, ProtocolVersion, REPLICA_COUNT, SecretKey};
 
 pub(crate) use self::allocation_spool::AllocationSpool;
 pub(crate) use self::host_spec::check_name;
@@ -47,6 +47,28 @@ pub struct Topology {
     pub(crate) named_settings: toml::Table,
     /// Only if the file names it, because the default differs from that of earlier releases.
     pub(crate) protocol_version: Option<ProtocolVersion>,
+}
+
+/// Takes each node with its zone. Returns the zone that has a majority of a group's replicas, for each group
+/// with one. A network in a single zone has none.
+pub(crate) fn find_majority_zones<'a>(
+    nodes: impl Iterator<Item = (NodeId, &'a str)>,
+) -> BTreeMap<GroupId, &'a str> {
+    let (mut used_zones, mut replica_counts) = (BTreeSet::new(), BTreeMap::new());
+    for (node, zone) in nodes.filter(|(node, _)| *node != NodeId::Archiver) {
+        used_zones.insert(zone);
+        if let Some(group) = node.get_group() {
+            *replica_counts.entry((group, zone)).or_insert(0) += 1;
+        }
+    }
+    replica_counts.retain(|_, count| used_zones.len() > 1 && *count > REPLICA_COUNT / 2);
+    replica_counts.into_keys().collect()
+}
+
+pub(crate) fn count_by_zone<'a>(zones: impl Iterator<Item = &'a str>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    zones.for_each(|zone| *counts.entry(zone.to_owned()).or_default() += 1);
+    counts
 }
 
 impl Topology {
@@ -97,21 +119,9 @@ impl Topology {
     /// It is empty if all nodes but the archiver are in one zone, which nobody expects to lose.
     pub fn count_zone_majorities(&self) -> Result<BTreeMap<String, usize>, DeploymentError> {
         let zones = BTreeMap::from_iter(self.hosts.iter().map(|host| (&host.name, &host.zone)));
-        let (mut used_zones, mut replica_counts) = (BTreeSet::new(), BTreeMap::new());
-        for (node, location) in self.locate_nodes().map_err(refuse_spec)? {
-            let Some(host) = location.host.filter(|_| node != NodeId::Archiver) else { continue };
-            used_zones.insert(zones[&host]);
-            if let Some(group) = node.get_group() {
-                *replica_counts.entry((zones[&host], group)).or_insert(0) += 1;
-            }
-        }
-        let mut group_counts = BTreeMap::new();
-        for ((zone, _), count) in replica_counts {
-            if used_zones.len() > 1 && count > REPLICA_COUNT / 2 {
-                *group_counts.entry(zone.clone()).or_default() += 1;
-            }
-        }
-        Ok(group_counts)
+        let locations = self.locate_nodes().map_err(refuse_spec)?.into_iter();
+        let nodes = locations.filter_map(|(node, it)| Some((node, zones[&it.host?].as_str())));
+        Ok(count_by_zone(find_majority_zones(nodes).into_values()))
     }
 
     /// Returns `None` without a controller.

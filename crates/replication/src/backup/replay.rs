@@ -2,7 +2,7 @@
 
 use buttonwood_storage::{ColdSegment, DataDirectory, Store};
 
-use super::import::{ImportedBackup, RESTORE_MARKER_FILE, find_cold_segment};
+use super::import::find_cold_segment;
 use super::{CHUNK_BYTES, LogPosition};
 use crate::applier::FlushedState;
 use crate::context::LOG_DIRECTORY;
@@ -23,7 +23,7 @@ pub(super) async fn open_for_reading(
 }
 
 /// Returns the log, and the index of the first entry that `store` lacks.
-async fn open_log(
+pub(super) async fn open_log(
     directory: &DataDirectory,
     store: &Store,
 ) -> Result<(Log, u64), ReplicationError> {
@@ -42,33 +42,12 @@ pub async fn has_log_entries(directory: &DataDirectory) -> Result<bool, Replicat
     Ok(inspect_log(directory)?.may_have_entries || open_for_reading(directory).await?.2 > 0)
 }
 
-fn open_undamaged_store(directory: &DataDirectory) -> Result<Option<Store>, ReplicationError> {
+pub(super) fn open_undamaged_store(
+    directory: &DataDirectory,
+) -> Result<Option<Store>, ReplicationError> {
     let requires_flush = || Ok(inspect_log(directory)?.has_detached_entries);
     let (store, damage) = Store::open_or_substitute(directory, requires_flush)?;
     Ok(damage.is_none().then_some(store))
-}
-
-impl ImportedBackup {
-    /// Returns whether an aggregator replica may have appended an irrevocable entry since the import into `directory`.
-    /// `last_log_index` is that of the import, if it is known.
-    pub async fn has_advanced(
-        directory: &DataDirectory,
-        last_log_index: Option<u64>,
-    ) -> Result<bool, ReplicationError> {
-        let Some(store) = open_undamaged_store(directory)? else { return Ok(true) };
-        let stored = open_log(directory, &store).await?.0.get_history().unwrap_or_default();
-        // Crashes during the first start can take a replica through several histories.
-        if last_log_index.is_some_and(|index| stored.history.is_revocable_after(index)) {
-            return Ok(false);
-        }
-        // A replica of the aggregator removes the marker once it has caught up, so it has lost that record.
-        let marker_path = directory.get_path().join(RESTORE_MARKER_FILE);
-        let has_marker =
-            matches!(directory.get_host().get_file_system().read_file(&marker_path), Ok(Some(_)));
-        let has_advanced =
-            if stored.has_caught_up { stored.history.is_irrevocable() } else { !has_marker };
-        Ok(has_advanced || stored.previous_history_id.is_some())
-    }
 }
 
 /// Returns the segments of the state's manifest, and those that the log may add to it. Returns none

@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::advance::serve_advance;
 use super::tail_server::serve_log_tail;
 use super::{BackupChunk, BackupRequest, BackupService, CHUNK_BYTES, CHUNK_TIMEOUT, Content};
 use crate::Role;
@@ -49,7 +50,12 @@ pub(crate) async fn serve_backups(context: Arc<ReplicaContext>) {
             }
         }
     };
-    tokio::join!(accept_backups, serve_log_tail(context.clone()));
+    let advance = async {
+        if context.peers.endpoint.get_node_id().get_chain().is_none() {
+            Box::pin(serve_advance(context.clone())).await;
+        }
+    };
+    tokio::join!(accept_backups, serve_log_tail(context.clone()), advance);
 }
 
 fn serve_backup(

@@ -253,8 +253,6 @@ pub(crate) fn decide_history(index: u8, reports: &PerReplica<HistoryReport>) -> 
 
 #[cfg(test)]
 mod tests {
-    use buttonwood_protocol::PublicKey;
-
     use super::*;
 
     fn build_legacy_report(term: u64, index: u64) -> HistoryReport {
@@ -346,32 +344,6 @@ mod tests {
         assert_eq!(list_undone([&original, &survivor, &restored]), [false, false, true]);
         assert_eq!(list_undone([&original, &survivor, &Default::default()]), [false, true, false]);
         assert_eq!(list_undone([&original, &accepted, &accepted_peer]), [false; 3]);
-    }
-
-    /// Expected failure. Delete `should_panic` with the fix.
-    #[test]
-    #[should_panic(expected = "two discarded disks outvote the current one")]
-    fn known_issue_l27_a_follower_with_a_stale_registry_stops_an_earlier_sibling() {
-        let build_sibling = |id, keys: &[u8]| {
-            let root = History::default().create_branch(1, None);
-            let mut history = root.create_branch(id, Some(LogId { term: 1, index: 5 }));
-            let last_log_id = LogId { term: 2, index: 6 };
-            history.mark_irrevocable(last_log_id);
-            let keys = Vec::from_iter(keys.iter().map(|key| PublicKey([*key; 32])));
-            assert!(history.record_aggregator_keys(&keys));
-            let stored = StoredHistory { history, has_caught_up: true, previous_history_id: None };
-            HistoryReport {
-                state: HistoryState::new(stored, 2, id),
-                last_log_id: Some(last_log_id),
-            }
-        };
-        let decide_beside = |current_keys| {
-            let discarded = build_sibling(2, &[0, 1]);
-            decide_history(0, &[discarded.clone(), discarded, build_sibling(3, current_keys)])
-        };
-        let stop = Decision::Stop { has_peer_quorum: false };
-        assert_eq!(decide_beside(&[0, 2]), stop);
-        assert_eq!(decide_beside(&[0]), stop, "two discarded disks outvote the current one");
     }
 
     #[test]

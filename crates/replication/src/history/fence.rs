@@ -6,6 +6,7 @@ use buttonwood_protocol::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::lineage::compute_fingerprint;
 use super::{HistoryChange, HistoryReport, HistoryState};
 use crate::log::Log;
 use crate::messages::{PeerRequest, Refusal};
@@ -19,6 +20,8 @@ pub(crate) struct HistoryGuard {
 pub(crate) struct HistoryFence {
     log: Log,
     state: Mutex<HistoryState>,
+    /// The last that a peer in this history has recorded. Locked after `state`.
+    peer_generation: Mutex<Option<u64>>,
     /// Cloned for each guard, while `state` is locked.
     guard_count: Arc<()>,
     /// Notified when the history has changed, or a peer's has differed.
@@ -28,8 +31,8 @@ pub(crate) struct HistoryFence {
 impl HistoryFence {
     pub fn new(log: Log, state: HistoryState) -> Self {
         log.set_history(&state.stored);
-        let (guard_count, check_requested) = Default::default();
-        Self { log, state: Mutex::new(state), guard_count, check_requested }
+        let (peer_generation, guard_count, check_requested) = Default::default();
+        Self { log, state: Mutex::new(state), peer_generation, guard_count, check_requested }
     }
 
     pub fn get_id(&self) -> u64 {
@@ -47,7 +50,9 @@ impl HistoryFence {
     }
 
     pub fn build_request<T>(&self, body: T) -> PeerRequest<T> {
-        PeerRequest { history_id: self.get_id(), leader_note: None, body }
+        let state = self.state.lock();
+        let generation = state.stored.history.get_generation();
+        PeerRequest { history_id: state.get_id(), generation, leader_note: None, body }
     }
 
     /// Refuses a `request` of another history. The caller keeps the guard until it has handled the body.
@@ -56,6 +61,9 @@ impl HistoryFence {
         if request.history_id != id {
             self.check_requested.notify_one();
             return Err(Refusal::OtherHistory(id));
+        }
+        if request.generation.is_some() {
+            *self.peer_generation.lock() = request.generation;
         }
         Ok((request.body, guard))
     }
@@ -66,6 +74,7 @@ impl HistoryFence {
         let is_changed = Arc::strong_count(&self.guard_count) == 1
             && state.apply_change(change, self.log.get_last_id());
         if is_changed {
+            *self.peer_generation.lock() = None;
             self.log.set_history(&state.stored);
         }
         is_changed
@@ -82,7 +91,19 @@ impl HistoryFence {
         self.log.set_history(&state.stored);
     }
 
-    /// Called before entries are appended, with the `keys` of this node's registry.
+    pub fn has_run_under(&self, key: &PublicKey) -> bool {
+        self.state.lock().stored.history.has_run_under(key)
+    }
+
+    /// Records the `keys` of this node's registry if a peer has recorded the same generation. That registry may
+    /// precede the recovery, and its last key would then make this history look like a discarded one.
+    pub fn adopt_peer_generation(&self, keys: &[PublicKey]) {
+        if keys.last().map(compute_fingerprint) == *self.peer_generation.lock() {
+            self.record_aggregator_keys(keys);
+        }
+    }
+
+    /// Called before a leader appends its own irrevocable command, with the `keys` that this was made under.
     pub fn record_aggregator_keys(&self, keys: &[PublicKey]) {
         let mut state = self.state.lock();
         if state.stored.history.record_aggregator_keys(keys) {

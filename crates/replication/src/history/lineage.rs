@@ -26,8 +26,12 @@ pub(crate) struct History {
     /// The first irrevocable entry of the last branch that has one.
     irrevocable_log_id: Option<LogId>,
     /// Fingerprints of the aggregator's keys as of the last entry since then, oldest first. Each
-    /// recovery adds a key, so they order sibling histories without a clock.
+    /// recovery adds a key, so they order sibling histories without a clock. Without any, there is no order.
     aggregator_keys: Vec<u64>,
+}
+
+pub(crate) fn compute_fingerprint(key: &PublicKey) -> u64 {
+    u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes"))
 }
 
 impl History {
@@ -86,14 +90,20 @@ impl History {
         }
     }
 
+    /// Returns the fingerprint of the last aggregator key under which this branch is known to have run. The
+    /// operator signs a new key in each recovery, so it names the network's generation.
+    pub fn get_generation(&self) -> Option<u64> {
+        self.aggregator_keys.last().copied().filter(|_| self.is_irrevocable())
+    }
+
+    pub fn has_run_under(&self, key: &PublicKey) -> bool {
+        self.is_irrevocable() && self.aggregator_keys.contains(&compute_fingerprint(key))
+    }
+
     /// Records that an irrevocable history has run under the last of `keys`, and returns whether that is new.
     pub fn record_aggregator_keys(&mut self, keys: &[PublicKey]) -> bool {
-        let compute_fingerprint =
-            |key: &PublicKey| u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes"));
-        let is_new = self.is_irrevocable()
-            && keys
-                .last()
-                .is_some_and(|it| !self.aggregator_keys.contains(&compute_fingerprint(it)));
+        let is_new =
+            self.is_irrevocable() && keys.last().is_some_and(|key| !self.has_run_under(key));
         if is_new {
             let keys = &keys[keys.len().saturating_sub(MAX_KEY_COUNT)..];
             self.aggregator_keys = keys.iter().map(compute_fingerprint).collect();

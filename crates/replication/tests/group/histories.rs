@@ -230,6 +230,38 @@ fn two_recoveries_whose_keys_have_no_order_stop_the_group_and_name_no_replica() 
     });
 }
 
+#[test]
+fn a_follower_with_a_stale_registry_is_not_outvoted_by_an_earlier_recovery() {
+    run_variants(|mut cluster, backups| {
+        let [first_key, next_key] =
+            [1, 2].map(|seed| SecretKey::from_seed([seed; 32]).get_public_key());
+        cluster.aggregator_keys.lock().unwrap().push(first_key);
+        cluster.recover_group(&backups);
+        cluster.accept_loss();
+        let discarded = cluster.copy_disks();
+
+        // The second recovery lacks the first one's key, and one follower learns of neither.
+        *cluster.aggregator_keys.lock().unwrap() = vec![first_key, next_key];
+        (0..3).for_each(|index| cluster.install_disk(index, &backups[index]));
+        cluster.acknowledged.lock().unwrap().split_off(&3);
+        let follower = (cluster.wait_for_leader(&[0, 1, 2]) + 1) % 3;
+        cluster.assert_converged(&[0, 1, 2]);
+        cluster.aggregator_keys.lock().unwrap().pop();
+        cluster.simulation.restart_process(cluster.machines[follower]);
+        cluster.accept_loss();
+        cluster.run_for_ms(1000);
+
+        let others = [1, 2].map(|offset| (follower + offset) % 3);
+        others.iter().for_each(|index| cluster.install_disk(*index, &discarded[*index]));
+        cluster.simulation.restart_process(cluster.machines[follower]);
+        cluster.run_for_ms(10_000);
+        for index in others {
+            assert!(cluster.has_diverged(index), "{:?}", cluster.get_role(index));
+        }
+        assert_eq!(cluster.count_renamed_directories(follower), 0);
+    });
+}
+
 fn assert_discarded_disks_stop(has_earlier_recovery: bool) {
     run_variants(|mut cluster, backups| {
         if has_earlier_recovery {

@@ -168,6 +168,31 @@ export class Registry {
     throw new ButtonwoodError("UNKNOWN_TOKEN", reason);
   }
 
+  /** Returns the index of the first of `encodedEntries` that differs from a known entry, or -1. */
+  findFork(encodedEntries: Uint8Array[]): number {
+    return this.#encodedEntries.findIndex((known, index) => {
+      const encoded = encodedEntries[index];
+      return encoded !== undefined && !equalBytes(known, encoded);
+    });
+  }
+
+  /**
+   * Returns the registry of `encodedEntries` if a recovery has replaced known entries by them: they
+   * rotate the aggregator's key after the fork, and drop no rotation of that key or the operator's.
+   * So no retired key becomes valid again, and the lost registry never replaces the recovered one.
+   */
+  findSuccessor(encodedEntries: Uint8Array[]): Registry | undefined {
+    const index = this.findFork(encodedEntries);
+    if (index < 0) return undefined;
+    const dropsRotation = this.#encodedEntries.slice(index).some((encoded) => {
+      const { change, retirement } = decodeValue(registryEntryCoder, encoded);
+      return retirement !== undefined || change.kind === "rotateOperatorKey";
+    });
+    if (dropsRotation) return undefined;
+    const successor = new Registry(this.networkId, this.encodedGenesis, encodedEntries);
+    return successor.#currentPeriod.installedVersion > index ? successor : undefined;
+  }
+
   /** Takes the entries from version 1 on, and verifies and applies those that are new. */
   applyEntries(encodedEntries: Uint8Array[]): void {
     for (const [index, encoded] of encodedEntries.entries()) {

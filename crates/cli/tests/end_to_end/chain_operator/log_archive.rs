@@ -215,3 +215,30 @@ fn a_zone_with_a_majority_needs_consent_unless_it_is_the_only_one() {
         generate(zones, option).expect_json();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_early_copy_of_the_deployment_does_not_reset_an_archived_network() {
+    let server = SeaweedFs::start();
+    let network = start_network(&server).await;
+    let paid = Payments::start(&network).stop().await;
+    network.wait_for_archived_cut();
+    let marker = network.directory.path().join("operator/uninitialized");
+    let initialize = || {
+        fs::write(&marker, "").unwrap();
+        network.run("deploy init --force --deployment .")
+    };
+    // As after an interruption.
+    initialize().expect_json();
+
+    network.remove_disks(list_all_replicas());
+    network.cluster.kill_node(NodeId::Archiver).unwrap();
+    for node in list_all_replicas().into_iter().chain([NodeId::Archiver]) {
+        network.cluster.start_node(node).unwrap();
+    }
+    initialize().expect_error(3, "CHANGE_REFUSED", "was initialized before");
+
+    network.cluster.kill_nodes(&list_all_replicas()).unwrap();
+    network.assemble_backup("backup").expect_json();
+    network.recover_from_backup();
+    network.check_balances(paid, paid).await;
+}

@@ -519,10 +519,8 @@ async fn a_restore_refuses_to_keep_an_aggregator_that_is_not_from_its_backup() {
     restore("earlier").expect_error(2, "DATA_EXISTS", "has made checkpoints since");
 }
 
-/// Expected failure. Delete `should_panic` with the fix.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the restore keeps an aggregator that has passed the printed cut")]
-async fn known_issue_a34_a_restore_refuses_a_running_aggregator_that_has_advanced() {
+async fn a_restore_refuses_a_running_aggregator_that_has_advanced() {
     let network = Network::start().await;
     network.run(&format!("{BACK_UP} backup")).expect_json();
     let restore = || network.run(&format!("{RESTORE} backup"));
@@ -531,10 +529,12 @@ async fn known_issue_a34_a_restore_refuses_a_running_aggregator_that_has_advance
     network.add_aggregator_key();
     let printed_cut = restore().expect_json()["cut_sequence"].as_u64().unwrap();
     network.start_all_nodes();
+    assert_eq!(restore().expect_json()["has_aggregator_resumed"], false);
     network.accept_loss();
     network.withdraw_manually(1).await;
     let latest = network.client.get_network_status().await.unwrap().checkpoint.checkpoint;
     assert!(latest.sequence > printed_cut);
+    assert_eq!(restore().expect_json()["has_aggregator_resumed"], true);
     network.run("add-key aggregator --key-file second.key --deployment .").expect_json();
     let outcome = restore();
     assert_ne!(
@@ -719,4 +719,33 @@ async fn verification_refuses_a_deployment_with_a_forked_registry_or_without_the
     network.run(&format!("{VERIFY} later")).expect_json();
     fs::write(&config_path, config).unwrap();
     expect_refusal("later", "signs its cut");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_client_adopts_a_recovery_that_has_lost_a_registry_change() {
+    let network = Network::start().await;
+    network.run(&format!("{BACK_UP} backup")).expect_json();
+    let lost = network.withdraw_manually(1).await;
+    for exits_per_second in [5_000, 6_000] {
+        network
+            .run_operator(&format!("set-quota 0 --exits-per-second {exits_per_second}"))
+            .expect_json();
+    }
+    assert_eq!(network.client.fetch_latest_registry().await.unwrap().get_version().0, 2);
+
+    network.kill_all_nodes();
+    network.lose_disks([AGGREGATOR, SOURCE, DESTINATION].into_iter().flat_map(list_replicas));
+    let deployment = network.cluster.get_deployment();
+    fs::remove_file(deployment.get_root().join("network/registry.bin")).unwrap();
+    for node in deployment.list_nodes() {
+        _ = fs::remove_file(deployment.get_node_directory(node).join("learned.bin"));
+    }
+    network.run(&format!("{RESTORE} backup")).expect_json();
+    network.start_all_nodes();
+    assert_eq!(network.accept_loss()["registry_version"], 1);
+
+    let paid = Payments::start(&network).stop().await;
+    assert_eq!(network.client.get_registry().get_version().0, 1);
+    network.check_claim_is_refused(&lost).await;
+    network.check_balances(paid, paid).await;
 }

@@ -112,6 +112,10 @@ async fn hosts_are_added_drained_and_removed_through_interruptions_without_a_fai
     let [b1, b2] =
         [("b1", 3), ("b2", 9)].map(|(name, index)| format_host(name, index, hosts.first_port));
     hosts.edit_topology(|text| text + &b2);
+    let topology = fs::read_to_string(hosts.get_path("topology.toml")).unwrap();
+    hosts.edit_topology(|text| text.replace(&format_host("c1", 4, hosts.first_port), ""));
+    hosts.run(APPLY).expect_error(2, "ZONE_HOLDS_MAJORITY", "--accept-zone-majority");
+    hosts.edit_topology(|_| topology);
     let plan = hosts.get_plan();
     assert!(
         plan["moves"]
