@@ -45,7 +45,23 @@ anything. Every check passed.
 | Spinners | 7.3 ms; 1.6 to 1.8 ms | 5, 3, 1 | 5 |
 | Spinners, another seed | 5.2 ms; 1.6 to 2.4 ms | Not recorded | 5 |
 
-They left more slowly than in the model. The likely cause is that the other hosts, with their steal, were only just twice as fast. No latency has been measured on a quiet machine or on separate hosts.
+They left more slowly than in the model. The likely cause is that the other hosts, with their steal, were only just twice as fast.
+
+## On a quiet machine
+
+`88c5e264` ran each scenario once with `--hosts 6` on 16 cores, two runs at a time on 32. From 5 s on, one host kept a quarter of a resource. Every check passed. The goal is 1.3 times the control.
+
+| The slow host | The median second's p99 from 15 s on, ms | Over the control | The whole run's p99, ms | Handovers |
+|---|---|---|---|---|
+| None | 220 | | 315 | 0 |
+| The busiest sequencer's, CPU | 246 | 1.12 | 992 | 21 |
+| The same, a CPU quota | 243 | 1.10 | 1,726 | 21 |
+| The same, disk | 215 | 0.98 | 275 | 28 |
+| The aggregator leader's | 237 | 1.08 | 714 | 20 |
+| A gateway's | 252 | 1.15 | 529 | 20 |
+| A relayer's | 230 | 1.05 | 776 | 21 |
+
+A host leads about 20 groups, so each moved once. The control cannot be compared with release 0.3.0's 170 ms, which came from another machine. `zone-partition` had 2.1 s for the 5 s after the cut.
 
 ## Elections without a fault
 
@@ -68,7 +84,4 @@ passed, with a longest gap of 3.4 to 4.3 s, on a debug build and a busy machine.
 | Part | State |
 |---|---|
 | One table of peer health in place of the detectors | The table in `transport/src/endpoint/peer_health.rs` only feeds a sequencer's symptoms. The follower's detector, each connection's pings and the checkers' hedges remain, so a silent host is still found once for each group. They carry the tested limits of 400 to 800 ms, and each judges its own connection, which a link that loses large packets needs. |
-| Callers exclude slow pool members | A sequencer uses its own host's checker, so that load leaves with it. A slow gateway or relayer keeps its callers until it times out. |
-| Catch-up yields to live work | Not built. A returning host's catch-up only keeps its leaders from returning. The plan: while either host is congested, the leader sends a follower that no commit waits for 1.5 times the entries that the group commits. A quiet group's whole backlog fits in its first request, so that needs a random start too. |
-| The busiest go first in a mass restart | Not built. Most of a start is before the replica opens its log, so the supervisor must order it. |
-| Flushes bound the replay time | They still bound only its bytes. A bound on the time spent applying costs compaction, and should be measured once applying is cheaper. |
+| Paced catch-up, an order of restarts, and a bound on the replay time | See [restarting every replica at once](mass-restart.md) |

@@ -21,3 +21,15 @@ The guess had been a timeout, because both took the same time. There was none: a
 | The supervisor starts the busiest chains first | They were first here, and finished last. Spawning all took 1.3 s, which bounds the gain. |
 | Flush more often | It shortens only the busiest chains' replay, and those limit the throughput, so they cannot afford more compaction |
 | Pace a returning follower's catch-up | Not built: while a zone returned, the p99 of each second stayed below 0.5 s on six local hosts |
+
+## Result
+
+Every chain replica was killed after 42 s at 120,000 transfers/s, when the logs have their full length. One run each, in turn, on one quiet machine. The two changes were not measured apart.
+
+| Build | p99 of the next 5 s | The longest transfer |
+|---|---|---|
+| `9607d9b6` | 10.6 s | 12.7 s |
+| With both changes | 6.7 s | 10.0 s |
+
+On another machine, at 160,000/s, the new build still took 10.7 s. **The goal of 5 s is missed.** What remains is the unflushed log: 5 to 15 s of traffic, which every replica reads and every leader applies, at about a quarter of the time that it covers.
+The power loss comes before most chains' first flush, so skipping does not help it.

@@ -170,11 +170,10 @@ pub(super) mod tests {
         for report in [maximum, HostReport::default(), build_report(100.0, 0.0)] {
             assert!(!report.is_clearly_faster(report, 0.0) && !report.is_slower(report, 0.0));
             for cores in [0.0, 1e9, f64::NAN] {
-                for turn in
-                    [report.compute_accepting_turn(cores), report.compute_shedding_turn(cores)]
-                {
-                    assert!((MIN_SHEDDING_TURN..=MAX_TURN).contains(&turn));
-                }
+                let accepting_turn = report.compute_accepting_turn(cores);
+                assert!((MIN_ACCEPTING_TURN..=MAX_TURN).contains(&accepting_turn));
+                let shedding_turn = report.compute_shedding_turn(cores);
+                assert!((MIN_SHEDDING_TURN..=MAX_TURN).contains(&shedding_turn));
             }
         }
     }
