@@ -103,7 +103,15 @@ pub(crate) async fn replace_leader_if_stopped(context: &ReplicaContext, peer: u8
     let is_first = choose_successor(peer, *peers.hosts.slow_follower.lock()) == peers.own_index;
     let delay = if is_first { FIRST_CANDIDATE_DELAY } else { SECOND_CANDIDATE_DELAY };
     _ = timeout(delay, context.shorter_log_campaigned.notified()).await;
-    if peers.log.get_vote() == Some(vote) && context.may_campaign() {
-        _ = raft.trigger().elect(true).await;
+    let campaign = async || {
+        if peers.log.get_vote() == Some(vote) && context.may_campaign() {
+            _ = raft.trigger().elect(true).await;
+        }
+    };
+    campaign().await;
+    // A voter on a slow host may have refused because it had not dropped its lease yet.
+    if is_first {
+        sleep(CAMPAIGN_INTERVAL).await;
+        campaign().await;
     }
 }

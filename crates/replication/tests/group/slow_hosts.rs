@@ -126,6 +126,20 @@ fn election_ends_on_the_fast_follower() {
 }
 
 #[test]
+fn first_candidate_wins_although_its_voter_notices_the_crash_late() {
+    for seed in 0..8 {
+        let mut cluster = start_cluster(seed);
+        // Both followers then have the whole log.
+        cluster.run_for_ms(1_000);
+        cluster.simulation.set_paused(cluster.machines[2], true);
+        cluster.simulation.fail_machine(cluster.machines[0], Failure::ProcessCrash);
+        cluster.run_for_ms(60);
+        cluster.simulation.set_paused(cluster.machines[2], false);
+        assert_eq!(cluster.wait_for_leader(&[1, 2]), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn slow_follower_that_wins_with_the_longer_log_hands_over_within_3_s() {
     for seed in 0..4 {
         let mut cluster = start_cluster(seed);
