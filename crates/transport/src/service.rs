@@ -35,7 +35,7 @@ pub trait Service: 'static {
     const RUNS_HANDLERS_INLINE: bool = false;
 
     /// An RPC client pings after this much silence while a call is outstanding. The interval
-    /// grows with the age of the newest call, so that a long poll needs few pings.
+    /// grows with the age of the youngest waiting call, so that a long poll needs few pings.
     const PING_INTERVAL: Duration = Duration::from_millis(150);
     /// A channel's client pings after this much silence. Without it, a channel does not detect a
     /// paused or partitioned peer.
