@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 
 /// The checker may outlive a rollback of the aggregator's disks, so a confirmation expires.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(1);
+/// A poll for each checkpoint costs more than sending the few that it would have confirmed.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The rate of checkpoints and the chains' read budgets at the aggregator bound its size.
@@ -63,9 +65,12 @@ impl ConfirmationCache {
             };
             // A recovery uses sequences again.
             after_sequence = hashes.last().map_or(0, |(sequence, _)| *sequence);
-            let mut entries = self.0.lock();
-            entries.remove_expired(context.get_host().get_local_time());
-            hashes.into_iter().for_each(|(_, hash)| entries.insert_hash(hash, requested_at));
+            {
+                let mut entries = self.0.lock();
+                entries.remove_expired(context.get_host().get_local_time());
+                hashes.into_iter().for_each(|(_, hash)| entries.insert_hash(hash, requested_at));
+            }
+            tokio::time::sleep_until(requested_at.instant + MIN_POLL_INTERVAL).await;
         }
     }
 

@@ -21,8 +21,13 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-/// A header leaves at once, unless the previous batch left less than this ago.
+/// A header leaves at once, unless the previous batch left less than the batch interval ago. That is the
+/// mean time of the aggregator's answers divided by [`BATCHES_PER_ANSWER_TIME`], within these limits.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const BATCHES_PER_ANSWER_TIME: u32 = 4;
+/// The weight of a new answer in the mean is the inverse of this.
+const MEAN_SAMPLE_COUNT: u32 = 8;
 /// Leaves room for the call's tag and the list's length.
 const MAX_BATCH_BYTES: usize = AggregatorService::MAX_REQUEST_BYTES - 64;
 /// Of one chain, without an answer.
@@ -43,6 +48,22 @@ pub struct HeaderSubmitter {
 struct ChainBudget {
     pending_count: u64,
     limiter: RateLimiter,
+}
+
+/// An aggregator with rare checkpoints, or with a backlog, gets fewer and larger batches.
+struct BatchInterval(Mutex<Duration>);
+
+impl BatchInterval {
+    fn new() -> Self {
+        Self(Mutex::new(MIN_BATCH_INTERVAL))
+    }
+
+    fn record_answer_time(&self, duration: Duration) {
+        let sample =
+            (duration / BATCHES_PER_ANSWER_TIME).clamp(MIN_BATCH_INTERVAL, MAX_BATCH_INTERVAL);
+        let mut mean = self.0.lock();
+        *mean = (*mean * (MEAN_SAMPLE_COUNT - 1) + sample) / MEAN_SAMPLE_COUNT;
+    }
 }
 
 /// Counts one pending header of `chain` until it is dropped.
@@ -104,23 +125,31 @@ async fn send_batches(
     aggregator: AggregatorClient,
     mut queue: mpsc::UnboundedReceiver<(CheckedHeader, ReplySender)>,
 ) {
-    let mut next_batch_time = Instant::now();
+    let (interval, mut next_batch_time) = (Arc::new(BatchInterval::new()), Instant::now());
+    let start_batch = |batch| {
+        let (aggregator, interval, started_at) =
+            (aggregator.clone(), interval.clone(), Instant::now());
+        tokio::spawn(async move {
+            submit_batch(aggregator, batch).await;
+            interval.record_answer_time(started_at.elapsed());
+        });
+    };
     while let Some(first) = queue.recv().await {
         if Instant::now() < next_batch_time {
             sleep_until(next_batch_time).await;
         }
-        next_batch_time = Instant::now() + MIN_BATCH_INTERVAL;
+        next_batch_time = Instant::now() + *interval.0.lock();
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for item in std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok())) {
             let header_bytes = measure_encoding(&item.0);
             if batch_bytes + header_bytes > MAX_BATCH_BYTES {
-                tokio::spawn(submit_batch(aggregator.clone(), std::mem::take(&mut batch)));
+                start_batch(std::mem::take(&mut batch));
                 batch_bytes = 0;
             }
             batch_bytes += header_bytes;
             batch.push(item);
         }
-        tokio::spawn(submit_batch(aggregator.clone(), batch));
+        start_batch(batch);
     }
 }
 
@@ -151,5 +180,20 @@ fn deliver_answers(senders: &mut [Option<ReplySender>], answers: Vec<BatchAnswer
         if let Some(sender) = senders.get_mut(header_index as usize).and_then(Option::take) {
             _ = sender.send(Ok(result));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_interval_follows_the_answer_time_within_its_limits() {
+        let interval = BatchInterval::new();
+        let intervals_ms = [20, 5_000, 0].map(|answer_ms| {
+            (0..100).for_each(|_| interval.record_answer_time(Duration::from_millis(answer_ms)));
+            (interval.0.lock().as_secs_f64() * 1e3).round()
+        });
+        assert_eq!(intervals_ms, [5.0, 10.0, 1.0]);
     }
 }
