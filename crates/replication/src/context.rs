@@ -84,7 +84,6 @@ pub(crate) struct ReplicaContext {
     /// See [`Replica::set_disk_unconfirmed`](crate::Replica::set_disk_unconfirmed).
     pub is_disk_unconfirmed: AtomicBool,
     gate: Mutex<Gate>,
-    started_at: Instant,
 }
 
 impl ReplicaContext {
@@ -203,7 +202,6 @@ impl ReplicaContext {
             has_unserved_callers: AtomicBool::new(false),
             is_disk_unconfirmed: AtomicBool::new(false),
             gate: Mutex::new(gate),
-            started_at: Instant::now(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(writer);
@@ -234,10 +232,8 @@ impl ReplicaContext {
         self.commit_batcher.lock().suspend_batching(Instant::now());
     }
 
-    /// Waits for the next multiple of `interval` since the start, so that periodic tasks share a wake-up.
     pub async fn wait_for_tick(&self, interval: Duration) {
-        let tick_count = self.started_at.elapsed().div_duration_f64(interval).floor() + 1.0;
-        tokio::time::sleep_until(self.started_at + interval.mul_f64(tick_count)).await;
+        self.peers.endpoint.get_host().get_timer_grid().wait_for_tick(interval).await;
     }
 
     pub fn lock_gate(&self) -> MutexGuard<'_, Gate> {

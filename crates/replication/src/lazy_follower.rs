@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use buttonwood_runtime::TimerGrid;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -46,7 +47,7 @@ impl LazyFollower {
     }
 
     /// Waits until `follower`, which was sent the whole log at `sent_at`, may be sent more.
-    pub async fn wait_for_next_batch(&self, follower: u8, sent_at: Instant) {
+    pub async fn wait_for_next_batch(&self, follower: u8, sent_at: Instant, grid: &TimerGrid) {
         let (released, now) = (self.released.notified(), Instant::now());
         let is_lazy = {
             let state = self.state.lock();
@@ -55,7 +56,7 @@ impl LazyFollower {
         };
         if is_lazy && now < sent_at + self.interval {
             self.state.lock().early_release_time = Some(sent_at + self.interval * 3 / 4);
-            _ = timeout_at(sent_at + self.interval, released).await;
+            _ = timeout_at(grid.round_deadline(sent_at, self.interval), released).await;
         }
     }
 

@@ -21,6 +21,7 @@ mod format_version;
 pub mod fuzzing;
 mod gate;
 mod gate_rounds;
+mod heartbeats;
 mod history;
 mod lazy_follower;
 mod leadership;

@@ -13,6 +13,7 @@ use crate::context::ReplicaContext;
 use crate::failover::{campaign_if_former_leader, replace_outdated_candidates};
 use crate::failure_detector::replace_silent_leaders;
 use crate::gate_rounds::{GateRounds, Restarting};
+use crate::heartbeats::request_due_heartbeats;
 use crate::history::{LegacyLog, record_catch_up, save_history_file};
 use crate::leadership::{hand_over_on_fault, run_leader_policy};
 use crate::log_adapter::LogStorage;
@@ -61,6 +62,7 @@ pub(crate) async fn run_replica(context: Arc<ReplicaContext>) {
     if context.peers.endpoint.get_host().get_object_store().is_some() {
         tasks.spawn(offload_history(context.clone()));
     }
+    tasks.spawn(request_due_heartbeats(context.clone(), raft.clone()));
     tasks.spawn(request_fresh_heartbeats(context.clone(), raft.clone()));
     tasks.spawn(replace_silent_leaders(context.clone()));
     let (task_context, task_raft) = (context.clone(), raft.clone());

@@ -36,6 +36,7 @@ mod stagger;
 mod supervisor_memory;
 mod task_limit;
 mod throttle;
+mod timer_grid;
 #[cfg_attr(not(target_os = "linux"), path = "unsupported_write_ring.rs")]
 mod write_ring;
 
@@ -66,4 +67,5 @@ pub use stagger::race_staggered;
 pub use supervisor_memory::SupervisorMemory;
 pub use task_limit::{TASK_LIMITS, count_available_threads, spawn_optional_thread};
 pub use throttle::Throttle;
+pub use timer_grid::TimerGrid;
 pub use write_ring::WriteRing;

@@ -21,7 +21,7 @@ const HALT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// claims under a lost checkpoint gets no attestation, so no submission tells it of the halt.
 pub async fn wait_for_halt(chain: &Chain) -> Interruption {
     loop {
-        tokio::time::sleep(HALT_POLL_INTERVAL).await;
+        chain.context.get_host().get_timer_grid().wait_for_tick(HALT_POLL_INTERVAL).await;
         if chain.progress.lock().problem.is_some()
             && let Ok(status) = chain.context.aggregator.call(GetRecoveryStatus).await
             && let Some(halt) = status.halt

@@ -56,3 +56,24 @@ fn a_lazy_follower_does_not_delay_the_election_after_a_crash() {
         cluster.assert_converged(&[1, 2]);
     }
 }
+
+#[test]
+fn entries_replace_heartbeats_and_an_idle_leader_still_sends_them() {
+    let count_received_bytes = |gap_ms| {
+        let settings = ReplicationSettings { lazy_follower_interval_ms: 0, ..Default::default() };
+        let mut cluster = Cluster::start_initialized(1, settings);
+        cluster.simulation.limit_receive_rate(cluster.machines[1], 1 << 20);
+        cluster.commit_commands(0, 1);
+        let earlier_bytes = cluster.simulation.count_limited_bytes();
+        for _ in 0..20 {
+            cluster.run_for_ms(gap_ms);
+            assert!(cluster.is_leader(0), "after a gap of {gap_ms} ms");
+            cluster.commit_commands(0, 1);
+        }
+        cluster.simulation.count_limited_bytes() - earlier_bytes
+    };
+    let [busy_bytes, quiet_bytes, idle_bytes] = [30, 600, 5_000].map(count_received_bytes);
+    assert_eq!(quiet_bytes, busy_bytes);
+    // Each gap has six heartbeats of over 100 bytes.
+    assert!(idle_bytes > busy_bytes + 20 * 6 * 100, "{idle_bytes} against {busy_bytes} bytes");
+}
