@@ -104,6 +104,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 
 - [Detecting silent nodes](replication/failure-detection.md)
 - [One measure of a host](replication/host-load.md)
+- [The cost of an idle chain](replication/idle-cost.md)
 - [A leader that cannot do its job](replication/leader-fitness.md)
 - [Leadership follows speed](replication/leadership-follows-speed.md)
 - [The log archive, and recoveries from what is left](replication/log-archive.md)
@@ -122,6 +123,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Rolling upgrades](replication/rolling-upgrades.md)
 - [The restart gate](replication/restart-gate.md)
 - [Slow disks and slow checkers](replication/slow-disks.md)
+- [Counting a small epoch](replication/small-epoch-counts.md)
 
 ## Delivery, transport and overload
 

@@ -54,6 +54,8 @@ On 24 hosts with 4,000 chains, certification took a mean of 58 ms at the source 
 
 A second run with steps of 8 s, partly under `perf`, held only 10,000 (p99 155 ms, 0.76 cores), and had a p99 of 845 ms at 20,000. So the goal of 40,000 was not reached on those four cores.
 The leader's profile is flat: the allocator has about 12%, signatures 10%, context switches 8%, copies 5% and SHA-256 4%. By count, a batch has about one header at 10,000 a second, so the aggregator has fewer connections but hardly fewer messages than headers.
-Spacing the batches by the checkpoints' interval, which is 20 ms here, is the next thing to try.
+
+**On 32 quiet cores the goal is met.** With steps of 4 s, `88c5e264` held 40,000 headers/s for 10,000 chains at a p99 of 180 ms on 2.8 cores, and 60,000 at 248 ms, in one run. So the four shared cores had been the limit.
+A checker now [spaces its batches](../replication/small-epoch-counts.md#changes) by the time that answers take.
 
 100 new seeds of the simulation passed, as did the reproductions of L7, H36 and H66 that need no earlier release.
