@@ -160,6 +160,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Signed answers](product/signed-answers.md)
 - [API keys](product/api-keys.md)
 - [References and protocol version 2](product/references.md)
+- [Returns](product/returns.md)
 - [Booking times and statements](product/statements.md)
 - [Limits on tasks](product/task-limits.md)
 - [TypeScript SDK](product/typescript-sdk.md)

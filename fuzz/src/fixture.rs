@@ -32,6 +32,7 @@ fn list_operations(network: NetworkId, epoch_index: u8) -> Vec<SignedOperation> 
         amount,
         claim_mode,
         reference: "INV-é".parse().ok().filter(|_| destination == 2),
+        terms: OutputTerms::new(false, (destination == 2).then_some(120)),
     };
     let outputs = [(2, ClaimMode::Manual), (0, ClaimMode::Automatic)].map(build_output).into();
     let operation = match epoch_index {
@@ -68,12 +69,16 @@ fn list_operations(network: NetworkId, epoch_index: u8) -> Vec<SignedOperation> 
 fn certify_epoch(network: &mut TestNetwork, claims: Vec<ClaimBundle>) -> CertifiedEpoch {
     let height = network.states[CHAIN as usize].get_header().height;
     let operations = list_operations(network.registry.get_network(), height.0 as u8);
-    let batch = LedgerBatch::new(&operations);
-    let input = EpochInput {
+    let batch = LedgerBatch::new(&operations, network.genesis.time_ms);
+    let mut input = EpochInput {
         ledger_hash: batch.compute_ledger_hash(),
         token_operations: batch.token_operations,
         ..network.build_input(CHAIN, claims, batch.withdrawals)
     };
+    if input.claims[0].sources[0].exits[0].payment.terms.is_returnable() {
+        let reason = ReturnReason::BlockedRecipient;
+        input.extension.returns.push(ClaimReturn { claim_index: 0, reason });
+    }
     let (ExecutedEpoch { header, .. }, witness) =
         network.execute_epoch(CHAIN, input).expect(IS_VALID);
     let inclusion = network.certify_headers(&[&header, &witness.previous.header]).remove(0);
@@ -93,6 +98,8 @@ impl Fixture {
             let withdrawals = (1..=5).map(|amount| {
                 let mut withdrawal = build_withdrawal(CHAIN, amount);
                 withdrawal.payment.reference = "A-2".parse().ok().filter(|_| amount == 2);
+                let terms = OutputTerms::new(amount == 1, (amount == 3).then_some(120));
+                withdrawal.payment.terms = terms.to_payment_terms(network.genesis.time_ms);
                 withdrawal
             });
             let bundles = network.certify_withdrawals(source, withdrawals.collect());
@@ -153,14 +160,29 @@ impl Fixture {
         receipts.collect()
     }
 
+    pub fn list_return_receipts(&self) -> Vec<ReturnReceipt> {
+        let receipts = self.iterate_executions().filter_map(|(epoch, certificate)| {
+            let ClaimReturn { claim_index, reason } = *epoch.returns.first()?;
+            let proof = epoch.claim_log.prove(&[claim_index.into()]).expect(IS_VALID);
+            let exit = epoch.credits[claim_index as usize];
+            Some(ReturnReceipt { certificate, exit, reason, claim_index, proof })
+        });
+        receipts.collect()
+    }
+
     /// Returns for each epoch the receipt of its withdrawal, then that of its local transfer.
     pub fn list_operation_receipts(&self) -> Vec<OperationReceipt> {
         let executions = self.iterate_executions().zip(&self.epochs);
         let receipts = executions.flat_map(|((epoch, certificate), certified)| {
-            let batch = LedgerBatch::new(&certified.record.operations);
-            let exits = batch.exit_indexes.iter().map(|index| epoch.exits[*index as usize]);
+            let batch = LedgerBatch::new(&certified.record.operations, epoch.header.timestamp_ms);
+            // The derived exits are for chain 0, so they come first.
+            let (derived_count, exit_count) = (epoch.returns.len(), epoch.exits.len());
+            let exits =
+                batch.exit_indexes.iter().map(|it| epoch.exits[derived_count + *it as usize]);
+            let indexes = Vec::from_iter(derived_count as u64..exit_count as u64);
+            let proof = epoch.exit_log.prove(&indexes).expect(IS_VALID);
             let inclusions = [
-                OperationInclusion::Exits { exits: exits.collect(), proof: Vec::new() },
+                OperationInclusion::Exits { exits: exits.collect(), proof },
                 OperationInclusion::Ledger {
                     content_hash: batch.content_hashes[1],
                     index: 1,

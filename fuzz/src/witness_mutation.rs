@@ -127,14 +127,47 @@ fn mutate_list<T: Clone>(items: &mut Vec<T>, random: &mut StdRng) -> Option<()> 
 }
 
 fn mutate_payment(payment: &mut Payment, random: &mut StdRng) {
-    let Payment { token, amount, claim_mode, reference, .. } = payment;
-    match (random.random_range(0..5), *claim_mode) {
+    let Payment { token, amount, claim_mode, reference, terms, .. } = payment;
+    match (random.random_range(0..6), *claim_mode) {
         (0, ClaimMode::Automatic) => *claim_mode = ClaimMode::Manual,
         (0, ClaimMode::Manual) => *claim_mode = ClaimMode::Automatic,
         (1, _) => mutate_one_of!(random, token.issuer.0, token.index),
         (2, _) => *reference = reference.xor("é".parse().ok()),
+        (3, _) => *terms = generate_terms(random),
         _ => mutate_one_of!(random, amount.0),
     }
+}
+
+fn generate_reason(random: &mut StdRng) -> ReturnReason {
+    ReturnReason::ALL[random.random_range(0..ReturnReason::ALL.len())]
+}
+
+fn generate_terms(random: &mut StdRng) -> PaymentTerms {
+    let number = Unaligned([0, u64::MAX][random.random_range(0..2)]);
+    match random.random_range(0..4) {
+        0 => PaymentTerms::Final,
+        1 => PaymentTerms::Returnable,
+        2 => PaymentTerms::Deadline { deadline_ms: number },
+        _ => PaymentTerms::Return {
+            original_position: Unaligned(Position(number.0)),
+            reason: generate_reason(random),
+        },
+    }
+}
+
+fn mutate_returns(input: &mut EpochInput, random: &mut StdRng) -> Option<()> {
+    let claim = input.claims.first()?.sources.first()?.exits.first()?;
+    let (returns, reason) = (&mut input.extension.returns, generate_reason(random));
+    match random.random_range(0..4) {
+        0 => mutate_list(returns, random)?,
+        1 => returns.choose_mut(random)?.reason = reason,
+        2 => returns.push(ClaimReturn { claim_index: random.random_range(0..4), reason }),
+        _ => {
+            let deadline_ms = claim.payment.terms.get_deadline_ms()?;
+            input.timestamp_ms = deadline_ms.saturating_add(random.random_range(0..2));
+        }
+    }
+    Some(())
 }
 
 fn mutate_claims(claims: &mut CheckpointClaims, random: &mut StdRng) -> Option<()> {
@@ -183,7 +216,7 @@ fn mutate_field(witness: &mut Witness, random: &mut StdRng) -> Option<()> {
         input,
         ..
     } = witness;
-    match random.random_range(0..17) {
+    match random.random_range(0..19) {
         0 => mutate_one_of!(random, header.chain.0, header.height.0, header.exit_count),
         1 => mutate_one_of!(random, header.first_position.0),
         2 => mutate_one_of!(
@@ -218,6 +251,7 @@ fn mutate_field(witness: &mut Witness, random: &mut StdRng) -> Option<()> {
         11 => mutate_map(balances, random)?,
         12 => mutate_map(nullifiers, random)?,
         13 => mutate_map(exit_cursors, random)?,
+        14 | 15 => mutate_returns(input, random)?,
         _ => mutate_claims(input.claims.choose_mut(random)?, random)?,
     }
     Some(())

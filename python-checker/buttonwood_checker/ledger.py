@@ -6,7 +6,7 @@ from typing import Self
 
 from .borsh import Reader, check_uint
 from .errors import VerificationError
-from .exits import TokenId, read_flagged_fields, read_reference
+from .exits import TokenId, read_reference, skip_output_fields
 from .hashing import Tag, hash_value
 from .headers import EpochHeader, build_first_header
 from .merkle_map import KeyKind, MerkleMap, build_key
@@ -88,7 +88,7 @@ def skip_signed_operation(reader: Reader) -> None:
     reader.read_bytes(4 + 16 + 8)  # chain, transfer_id, valid_until_ms
     if reader.skip_tag(GUARD_TAG):
         reader.read_bytes(16 + 16)  # key, run_id
-    match reader.read_variant("Action", 6):
+    match reader.read_variant("Action", 8):
         case 0:  # Withdraw
             reader.read_list(_skip_output)
         case 1:  # Transfer
@@ -103,14 +103,19 @@ def skip_signed_operation(reader: Reader) -> None:
             TokenId.decode(reader)
             if len(reader.read_list(_skip_record_change)) > MAX_RECORD_CHANGES:
                 raise VerificationError(f"an operation sets over {MAX_RECORD_CHANGES} records")
-        case _:  # SetTokenAuthority
+        case 5:  # SetTokenAuthority
             reader.read_address()
+        case 6:  # SetWallet
+            reader.read_address()
+            reader.read_variant("WalletState", 3)
+        case _:  # RequireOpenWallets
+            reader.read_bool()
     reader.read_signature()
 
 
 def _skip_output(reader: Reader) -> None:
     reader.read_bytes(4 + 20 + 8 + 16)  # destination, recipient, token, amount
-    read_flagged_fields(reader)
+    skip_output_fields(reader)
 
 
 def _skip_record_change(reader: Reader) -> None:

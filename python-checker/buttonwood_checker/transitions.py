@@ -1,14 +1,14 @@
 """Steps 5 to 8 of `verify_witness`: the updates of a chain's three maps."""
 
 from collections import defaultdict
-from collections.abc import Sequence
 from itertools import groupby, pairwise
 
 from .borsh import U64_MAX, check_uint
 from .errors import VerificationError
 from .exits import TokenId, hash_exit
 from .merkle_map import KeyKind, MerkleMap, build_key
-from .witness_types import EpochInput, SourceClaims, TokenOperation, Withdrawal
+from .returns import list_derived_exits
+from .witness_types import EpochInput, SourceClaims, TokenOperation
 
 
 def nullify_claims(nullifiers: MerkleMap, claims: SourceClaims) -> None:
@@ -48,12 +48,16 @@ def nullify_range(nullifiers: MerkleMap, source: int, first: int, last: int) -> 
 
 
 def create_exits(
-    cursors: MerkleMap, chain: int, first_position: int, withdrawals: Sequence[Withdrawal]
+    cursors: MerkleMap, chain: int, first_position: int, epoch_input: EpochInput
 ) -> list[bytes]:
-    """Assign positions to `withdrawals` and return the leaf hashes of their exits."""
+    """Assign positions to the derived exits and the withdrawals, and return their leaf hashes."""
+    withdrawals = list(epoch_input.withdrawals)
     sort_keys = ((item.destination, item.payment.claim_mode) for item in withdrawals)
     if any(first > second for first, second in pairwise(sort_keys)):
         raise VerificationError("withdrawals are not sorted by destination and claim mode")
+    withdrawals = sorted(
+        list_derived_exits(epoch_input) + withdrawals, key=lambda item: item.destination
+    )
     check_uint(first_position + len(withdrawals), 64, "first_position plus the withdrawal count")
     exit_hashes = []
     position = first_position

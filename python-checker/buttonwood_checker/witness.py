@@ -10,6 +10,7 @@ from .headers import EpochHeader
 from .merkle_log import Frontier, compute_log_root
 from .merkle_map import MerkleMap, PrunedNode
 from .registry import Registry
+from .returns import check_returns, replace_returned_leaves
 from .transitions import (
     apply_token_operation,
     create_exits,
@@ -38,7 +39,7 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
         registry.check_chain_listed(previous.chain, epoch_input.registry_version)
         for withdrawal in epoch_input.withdrawals:
             registry.check_chain_listed(withdrawal.destination, epoch_input.registry_version)
-            if withdrawal.payment.reference is not None:
+            if not withdrawal.payment.is_plain:
                 for chain in (previous.chain, withdrawal.destination):
                     registry.check_chain_upgraded(chain, epoch_input.registry_version)
         _check_extension(registry, witness)
@@ -49,13 +50,15 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
         nullifiers = _load_map("nullifiers", state.nullifiers, previous.nullifier_root)
         cursors = _load_map("exit_cursors", state.exit_cursors, previous.exit_cursor_root)
     with prefix_errors("step 4 (claim proofs)"):
-        credit_hashes = verify_claims(registry, witness)
+        claim_hashes = verify_claims(registry, witness)
     with prefix_errors("step 5 (nullifiers)"):
         for source_claims in epoch_input.list_source_claims():
             nullify_claims(nullifiers, source_claims)
+        check_returns(epoch_input)
+        replace_returned_leaves(claim_hashes, previous.chain, epoch_input)
     with prefix_errors("step 6 (exits)"):
         first_position = previous.first_position + previous.exit_count
-        exit_hashes = create_exits(cursors, previous.chain, first_position, epoch_input.withdrawals)
+        exit_hashes = create_exits(cursors, previous.chain, first_position, epoch_input)
     with prefix_errors("step 7 (tokens)"):
         for operation in epoch_input.token_operations:
             apply_token_operation(balances, previous.chain, operation)
@@ -84,8 +87,8 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
         nullifier_root=nullifiers.compute_root(),
         exit_cursor_root=cursors.compute_root(),
         exit_root=frontier.compute_root(),
-        claim_count=len(credit_hashes),
-        claim_root=compute_log_root(credit_hashes),
+        claim_count=len(claim_hashes),
+        claim_root=compute_log_root(claim_hashes),
         ledger_hash=epoch_input.ledger_hash,
     )
 
@@ -93,15 +96,16 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
 def _check_form(witness: Witness) -> None:
     previous, epoch_input = witness.previous.header, witness.input
     payments = [item.payment for item in epoch_input.withdrawals]
-    payments += [credit.payment for credit in epoch_input.list_credits()]
-    has_reference = any(payment.reference is not None for payment in payments)
-    expected_version = 2 if has_reference or epoch_input.extension != EpochExtension() else 1
+    payments += [claim.payment for _, claim in epoch_input.list_claims()]
+    has_flags = not all(payment.is_plain for payment in payments)
+    exit_count = len(epoch_input.withdrawals) + len(epoch_input.extension.returns)
+    expected_version = 2 if has_flags or epoch_input.extension != EpochExtension() else 1
     if witness.version != expected_version:
         raise VerificationError(f"version is {witness.version}, expected {expected_version}")
     for name, count, limit in (
         ("encoded length", witness.encoded_length, MAX_WITNESS_BYTES),
-        ("withdrawal count", len(epoch_input.withdrawals), MAX_WITHDRAWALS),
-        ("credit count", len(epoch_input.list_credits()), MAX_CREDITS),
+        ("withdrawal count", exit_count, MAX_WITHDRAWALS),
+        ("credit count", len(epoch_input.list_claims()), MAX_CREDITS),
         ("CheckpointClaims count", len(epoch_input.claims), MAX_CHECKPOINT_CLAIMS),
         ("token operation count", len(epoch_input.token_operations), MAX_TOKEN_OPERATIONS),
     ):

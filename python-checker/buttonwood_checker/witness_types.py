@@ -5,7 +5,7 @@ from typing import Self
 
 from .borsh import Reader
 from .checkpoints import SignedCheckpoint
-from .exits import Payment, TokenId
+from .exits import Payment, TokenId, read_return_reason
 from .headers import EpochHeader, ExitSummary
 from .merkle_map import PrunedNode, decode_pruned_node
 from .registry_types import OutflowLimit
@@ -104,9 +104,20 @@ class Withdrawal:
 
 
 @dataclass(frozen=True, slots=True)
+class ClaimReturn:
+    claim_index: int
+    reason: int
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(reader.read_uint(32), read_return_reason(reader))
+
+
+@dataclass(frozen=True, slots=True)
 class EpochExtension:
     outflow_limits: tuple[tuple[TokenId, OutflowLimit], ...] = ()
     new_authority: bytes | None = None
+    returns: tuple[ClaimReturn, ...] = ()
 
     @classmethod
     def decode(cls, reader: Reader) -> Self:
@@ -115,6 +126,7 @@ class EpochExtension:
                 lambda items: (TokenId.decode(items), OutflowLimit.decode(items))
             ),
             new_authority=reader.read_option(Reader.read_address),
+            returns=reader.read_list(ClaimReturn.decode),
         )
 
 
@@ -145,8 +157,16 @@ class EpochInput:
     def list_source_claims(self) -> list[SourceClaims]:
         return [source for claims in self.claims for source in claims.sources]
 
+    def list_claims(self) -> list[tuple[int, ClaimedExit]]:
+        """List each claimed exit with its source chain, in the order of `claim_root`."""
+        sources = self.list_source_claims()
+        return [(item.source.chain, claim) for item in sources for claim in item.exits]
+
     def list_credits(self) -> list[ClaimedExit]:
-        return [credit for source in self.list_source_claims() for credit in source.exits]
+        """List the claimed exits that are not returned."""
+        returned = {item.claim_index for item in self.extension.returns}
+        claims = enumerate(self.list_claims())
+        return [claim for index, (_, claim) in claims if index not in returned]
 
 
 @dataclass(frozen=True, slots=True)

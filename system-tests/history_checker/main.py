@@ -19,7 +19,7 @@ from history_checker.checker import check_history
 from history_checker.history import History
 from history_checker.ledger import decode_epochs
 from history_checker.report import PROMISES
-from history_checker.runner import FAULT_KINDS, STALL_SECONDS, Settings, record_history
+from history_checker.runner import FAULT_KINDS, STALL_SECONDS, Runner, Settings, record_history
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -44,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_network(settings: Settings, output_directory: Path | None) -> History:
+def run_network(settings: Settings, output_directory: Path | None, runner_type: type[Runner] = Runner) -> History:
     if not settings.binary.is_file():
         sys.exit(f"binary {settings.binary} does not exist")
     _, open_file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -52,7 +52,7 @@ def run_network(settings: Settings, output_directory: Path | None) -> History:
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Both stop the cluster.
     gc.set_threshold(20_000, 10, 1_000_000)  # A full collection of the growing history would pause the load.
     with tempfile.TemporaryDirectory(prefix="blackbox-") as directory:
-        history = record_history(settings, Path(directory).resolve())
+        history = record_history(settings, Path(directory).resolve(), runner_type)
         if output_directory:
             ignored = shutil.ignore_patterns("data", "bundle")
             shutil.copytree(Path(directory) / "machines", output_directory, ignore=ignored, dirs_exist_ok=True)

@@ -255,8 +255,8 @@ class Runner:
         await self.cluster.run_command("status", "--replicas", "--deployment=deployment", "--timeout-seconds=5")
 
 
-def record_history(settings: Settings, directory: Path) -> History:
+def record_history(settings: Settings, directory: Path, runner_type: type[Runner] = Runner) -> History:
     async def run() -> History:
-        return await Runner(settings, directory).run()
+        return await runner_type(settings, directory).run()
 
     return asyncio.run(run())

@@ -64,6 +64,9 @@ pub fn plan_proposal(
                 break;
             }
             *latest = (header, &verdict.header_hash);
+            if verdict.return_count > 0 {
+                proposal.return_counts.insert(proposal.headers.len() as u32, verdict.return_count);
+            }
             proposal.headers.push(attested.signed.clone());
         }
     }

@@ -12,6 +12,7 @@ const DETAIL_TYPE: &str = "buttonwood.v1.Error";
 
 impl From<ApiError> for proto::Error {
     fn from(error: ApiError) -> Self {
+        let error = replace_unproven_return(error);
         Self {
             code: error.code.get_name().into(),
             retriable: Some(error.is_retriable()),
@@ -20,6 +21,7 @@ impl From<ApiError> for proto::Error {
             message: error.message,
             sequencer_index: error.sequencer.map(u32::from),
             sequencer_address: String::new(),
+            return_receipt: Default::default(),
         }
     }
 }
@@ -37,7 +39,7 @@ impl From<proto::Error> for ApiError {
         };
         let sequencer = error.sequencer_index.and_then(|index| index.try_into().ok());
         let is_undecided = error.retriable == Some(true) && !code.is_retriable();
-        Self {
+        replace_unproven_return(Self {
             code,
             message: error.message,
             sequencer,
@@ -45,7 +47,20 @@ impl From<proto::Error> for ApiError {
             retry_after_ms,
             is_chain_overloaded: false,
             is_server_overloaded,
+            return_receipt: None,
+        })
+    }
+}
+
+/// A sender pays again after `TRANSFER_RETURNED`, so only code that has compared its receipt with the
+/// exit passes it on.
+fn replace_unproven_return(error: ApiError) -> ApiError {
+    match error.code {
+        ErrorCode::TransferReturned => {
+            let message = "the response reports a return where none can be proven";
+            ApiError::new(ErrorCode::InvalidResponse, message)
         }
+        _ => error,
     }
 }
 
@@ -63,7 +78,8 @@ fn to_rpc_code(code: ErrorCode) -> RpcCode {
         PermissionDenied | AccessDenied => RpcCode::PermissionDenied,
         Unauthenticated => RpcCode::Unauthenticated,
         InsufficientBalance | Expired | RefusedByPolicy | SupplyCapExceeded | UpgradeRequired
-        | PreconditionFailed | OutflowLimitExceeded => RpcCode::FailedPrecondition,
+        | PreconditionFailed | OutflowLimitExceeded | TransferReturned | WalletBlocked
+        | WalletNotOpen => RpcCode::FailedPrecondition,
         _ => RpcCode::InvalidArgument,
     }
 }

@@ -12,6 +12,7 @@ mod network;
 mod network_status;
 mod operation;
 mod readable;
+pub mod returns;
 mod statement;
 mod transfer_status;
 mod wallet_record;

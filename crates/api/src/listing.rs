@@ -17,6 +17,7 @@ use crate::field::{
     parse_text, refuse_field, require_field,
 };
 use crate::operation::{describe_claim_mode, parse_claim_mode};
+use crate::returns::{describe_terms, parse_terms};
 use crate::{ClaimWait, proto};
 
 const DEFAULT_PAGE_SIZE: u32 = 100;
@@ -160,6 +161,7 @@ pub(crate) fn describe_unchecked_entry(entry: &HistoryEntry) -> proto::HistoryEn
         amount: entry.amount.to_string(),
         transfer_id: entry.transfer_id.to_string(),
         reference: describe_reference(entry.reference.as_ref()),
+        terms: describe_terms(entry.terms).into(),
         self_transfer: entry.is_self_transfer(),
         claim_mode: entry.exit.map(|(_, mode)| describe_claim_mode(mode)).unwrap_or_default(),
     }
@@ -186,6 +188,7 @@ impl TryFrom<&proto::HistoryEntry> for HistoryEntry {
             amount: parse_amount("amount", &entry.amount)?,
             transfer_id: parse_text("transfer_id", &entry.transfer_id)?,
             reference: parse_reference("reference", &entry.reference)?,
+            terms: parse_terms(entry.terms.as_option())?,
         })
     }
 }
@@ -203,7 +206,8 @@ impl TryFrom<&proto::UnclaimedTransfer> for UnclaimedTransfer {
             amount: parse_amount("amount", &exit.amount)?,
             transfer_id: parse_text("transfer_id", &exit.transfer_id)?,
             claim_mode: parse_claim_mode(exit.claim_mode)?,
-            reference: None,
+            reference: parse_reference("reference", &exit.reference)?,
+            terms: parse_terms(exit.terms.as_option())?,
         };
         Ok(Self {
             source,

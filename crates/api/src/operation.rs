@@ -12,6 +12,7 @@ use crate::field::{
     parse_chain, parse_reference, parse_text, refuse_field, require_field,
 };
 use crate::proto;
+use crate::returns::{describe_wallet_state, parse_output_terms, parse_wallet_state};
 use crate::wallet_record::{describe_guard, parse_guard};
 
 pub(crate) fn describe_claim_mode(claim_mode: ClaimMode) -> EnumValue<proto::ClaimMode> {
@@ -37,6 +38,7 @@ fn parse_output(output: &proto::Output) -> Result<Output, ApiError> {
         amount: parse_amount("amount", &output.amount)?,
         claim_mode: parse_claim_mode(output.claim_mode)?,
         reference: parse_reference("reference", &output.reference)?,
+        terms: parse_output_terms(output)?,
     })
 }
 
@@ -113,6 +115,15 @@ define_parser!(proto::SetTokenAuthorityRequest, |request| Action::SetTokenAuthor
     authority: parse_address("authority", &request.authority)?,
 });
 
+define_parser!(proto::SetWalletRequest, |request| Action::SetWallet {
+    wallet: parse_address("wallet", &request.wallet)?,
+    state: parse_wallet_state("state", request.state)?,
+});
+
+define_parser!(proto::RequireOpenWalletsRequest, |request| Action::RequireOpenWallets {
+    is_required: require_field("required", request.required)?,
+});
+
 define_parser!(proto::CreateTokenRequest, |request| Action::Issue {
     recipient: parse_address("recipient", &request.recipient)?,
     operation: TokenOperation::Create {
@@ -143,6 +154,8 @@ impl TryFrom<&proto::Operation> for SignedOperation {
             operation.mint_token.as_option().map(Self::try_from),
             operation.set_records.as_option().map(Self::try_from),
             operation.set_token_authority.as_option().map(Self::try_from),
+            operation.set_wallet.as_option().map(Self::try_from),
+            operation.require_open_wallets.as_option().map(Self::try_from),
         ]
         .into_iter()
         .flatten();
@@ -151,7 +164,7 @@ impl TryFrom<&proto::Operation> for SignedOperation {
             _ => Err(refuse_field(
                 "operation",
                 "expected exactly one of encoded, withdraw, transfer, create_token, mint_token, \
-                 set_records and set_token_authority",
+                 set_records, set_token_authority, set_wallet and require_open_wallets",
             )),
         }
     }
@@ -166,6 +179,8 @@ impl From<&Output> for proto::Output {
             amount: output.amount.to_string(),
             claim_mode: describe_claim_mode(output.claim_mode),
             reference: describe_reference(output.reference.as_ref()),
+            returnable: output.terms.is_returnable(),
+            lifetime_seconds: output.terms.get_lifetime_seconds(),
         }
     }
 }
@@ -215,7 +230,16 @@ impl From<&SignedOperation> for proto::Operation {
             }
             Action::SetTokenAuthority { authority } => {
                 build_operation!(set_token_authority: SetTokenAuthorityRequest {
-                    authority: authority.to_string(),
+                                    authority: authority.to_string(),
+                })
+            }
+            Action::SetWallet { wallet, state } => build_operation!(set_wallet: SetWalletRequest {
+                wallet: wallet.to_string(),
+                state: describe_wallet_state(*state),
+            }),
+            Action::RequireOpenWallets { is_required } => {
+                build_operation!(require_open_wallets: RequireOpenWalletsRequest {
+                    required: Some(*is_required),
                 })
             }
             Action::Issue { recipient, operation } => match operation {

@@ -7,6 +7,7 @@ use buttonwood_protocol::{
 use crate::field::{describe_reference, encode_field};
 use crate::operation::describe_claim_mode;
 use crate::proto;
+use crate::returns::describe_terms;
 
 /// Whether a response has readable fields. A client that verifies the bytes does not need them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +36,7 @@ impl From<&Exit> for proto::Exit {
             transfer_id: payment.transfer_id.to_string(),
             claim_mode: describe_claim_mode(payment.claim_mode),
             reference: describe_reference(payment.reference.as_ref()),
+            terms: describe_terms(payment.terms).into(),
         }
     }
 }

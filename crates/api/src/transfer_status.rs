@@ -1,20 +1,22 @@
 //! The status of a transfer: its stage, what it waits for, and the messages that carry both.
 
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ExitStatus, PolicyHold};
 use buttonwood_protocol::{
-    Address, ChainId, ClaimMode, ClaimReceipt, Exit, Height, OperationReceipt, SignedOperation,
-    TokenId, TransferId,
+    Address, ChainId, ClaimMode, ClaimReceipt, Exit, Height, OperationReceipt, ProtocolVersion,
+    ReturnReceipt, SignedOperation, TokenId, TransferId,
 };
 
 use crate::field::{
-    decode_field, parse_address, parse_chain, parse_height, parse_text, refuse_field,
+    decode_field, encode_field, parse_address, parse_chain, parse_height, parse_text, refuse_field,
 };
 use crate::proto::Stage::*;
 use crate::proto::WaitingFor::{self, *};
+use crate::returns::describe_reason;
 use crate::{Detail, proto};
 
 /// Identifies one transfer.
@@ -35,6 +37,8 @@ pub enum Stage {
     Committed,
     ExitCertified,
     ClaimCommitted,
+    /// Final. It precedes `Settled`, so a transfer is settled only if every output is.
+    Returned,
     Settled,
 }
 
@@ -62,6 +66,7 @@ pub enum OutputStatus {
         height: Height,
     },
     Settled(ClaimReceipt),
+    Returned(Arc<ReturnReceipt>),
 }
 
 /// What a certified, unclaimed exit waits for.
@@ -78,6 +83,8 @@ pub enum ClaimWait {
     ClosedDestination,
     /// The destination did not answer, and may have claimed the exit already.
     UnansweredDestination,
+    /// Nothing: the destination has returned the exit. Only a listing has this.
+    Returned,
 }
 
 impl Stage {
@@ -88,8 +95,14 @@ impl Stage {
             Self::Committed => "committed",
             Self::ExitCertified => "exit_certified",
             Self::ClaimCommitted => "claim_committed",
+            Self::Returned => "returned",
             Self::Settled => "settled",
         }
+    }
+
+    /// Returns whether each output is credited or returned.
+    pub fn is_resolved(self) -> bool {
+        self >= Self::Returned
     }
 }
 
@@ -108,6 +121,7 @@ impl fmt::Display for ClaimWait {
             Self::UnansweredDestination => {
                 write!(formatter, "the destination, which did not answer and may have credited it")
             }
+            Self::Returned => write!(formatter, "nothing (returned to the sender)"),
             Self::ManualClaim => write!(formatter, "a manual claim"),
             Self::OverQuota => write!(formatter, "a manual claim (the source epoch is over quota)"),
             Self::DestinationPolicy(hold) => write!(formatter, "the destination's policy ({hold})"),
@@ -134,6 +148,12 @@ impl TransferStatus {
         }
     }
 
+    /// Returns the receipt of the first output that is returned.
+    pub fn find_return(&self) -> Option<&Arc<ReturnReceipt>> {
+        let Self::Certified { outputs, .. } = self else { return None };
+        outputs.iter().find_map(OutputStatus::get_return)
+    }
+
     /// Returns the stage of the least advanced output. A certified local operation is settled.
     pub fn get_stage(&self) -> Stage {
         match self {
@@ -151,6 +171,7 @@ impl ClaimWait {
     /// Combines the destination's `hold` with what the source certified about an unclaimed `exit`.
     pub fn new(exit: &Exit, is_over_quota: bool, hold: Option<PolicyHold>) -> Self {
         match hold {
+            Some(PolicyHold::Returned) => Self::Returned,
             // These two refuse a manual claim too.
             Some(hold @ (PolicyHold::BlockedSource(_) | PolicyHold::UnacceptedToken(_))) => {
                 Self::DestinationPolicy(hold)
@@ -168,12 +189,14 @@ impl ClaimWait {
             Self::ExternalDestination => WAITING_FOR_EXTERNAL_DESTINATION,
             Self::ClosedDestination => WAITING_FOR_CLOSED_DESTINATION,
             Self::UnansweredDestination => WAITING_FOR_UNANSWERED_DESTINATION,
+            Self::Returned => WAITING_FOR_NOTHING_RETURNED,
             Self::ManualClaim => WAITING_FOR_MANUAL_CLAIM,
             Self::OverQuota => WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA,
             Self::DestinationPolicy(hold) => match hold {
                 PolicyHold::BlockedSource(_) => WAITING_FOR_POLICY_BLOCKED_SOURCE,
                 PolicyHold::UnacceptedToken(_) => WAITING_FOR_POLICY_UNACCEPTED_TOKEN,
                 PolicyHold::BelowMinimum(_) => WAITING_FOR_POLICY_BELOW_MINIMUM,
+                PolicyHold::Returned => WAITING_FOR_NOTHING_RETURNED,
             },
         }
     }
@@ -189,6 +212,7 @@ impl ClaimWait {
             Some(WAITING_FOR_EXTERNAL_DESTINATION) => return Ok(Self::ExternalDestination),
             Some(WAITING_FOR_CLOSED_DESTINATION) => return Ok(Self::ClosedDestination),
             Some(WAITING_FOR_UNANSWERED_DESTINATION) => return Ok(Self::UnansweredDestination),
+            Some(WAITING_FOR_NOTHING_RETURNED) => return Ok(Self::Returned),
             Some(WAITING_FOR_MANUAL_CLAIM) => return Ok(Self::ManualClaim),
             Some(WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA) => return Ok(Self::OverQuota),
             Some(WAITING_FOR_POLICY_BLOCKED_SOURCE) => PolicyHold::BlockedSource(source),
@@ -210,7 +234,9 @@ impl OutputStatus {
         let hold = match status {
             ExitStatus::Claimed(receipt) => return Self::Settled(receipt),
             ExitStatus::Committed { height } => return Self::ClaimCommitted { height },
-            ExitStatus::Unclaimed { hold } => hold,
+            ExitStatus::Returned(receipt) => return Self::Returned(receipt),
+            // Only a receipt shows a return.
+            ExitStatus::Unclaimed { hold } => hold.filter(|it| *it != PolicyHold::Returned),
         };
         Self::ExitCertified(ClaimWait::new(exit, is_over_quota, hold))
     }
@@ -220,6 +246,22 @@ impl OutputStatus {
             Self::ExitCertified(_) => Stage::ExitCertified,
             Self::ClaimCommitted { .. } => Stage::ClaimCommitted,
             Self::Settled(_) => Stage::Settled,
+            Self::Returned(_) => Stage::Returned,
+        }
+    }
+
+    /// Takes the result of claiming the exit, or of waiting for its credit.
+    pub fn from_claim(result: Result<ClaimReceipt, ApiError>) -> Result<Self, ApiError> {
+        match result {
+            Err(ApiError { return_receipt: Some(receipt), .. }) => Ok(Self::Returned(receipt)),
+            result => result.map(Self::Settled),
+        }
+    }
+
+    pub fn get_return(&self) -> Option<&Arc<ReturnReceipt>> {
+        match self {
+            Self::Returned(receipt) => Some(receipt),
+            _ => None,
         }
     }
 
@@ -238,7 +280,7 @@ impl OutputStatus {
         match self {
             Self::ExitCertified(wait) => wait.get_waiting_for(),
             Self::ClaimCommitted { .. } => WAITING_FOR_DESTINATION_CERTIFICATION,
-            Self::Settled(_) => WAITING_FOR_UNSPECIFIED,
+            Self::Settled(_) | Self::Returned(_) => WAITING_FOR_UNSPECIFIED,
         }
     }
 }
@@ -251,6 +293,7 @@ impl From<Stage> for proto::Stage {
             Stage::Committed => STAGE_COMMITTED,
             Stage::ExitCertified => STAGE_EXIT_CERTIFIED,
             Stage::ClaimCommitted => STAGE_CLAIM_COMMITTED,
+            Stage::Returned => STAGE_RETURNED,
             Stage::Settled => STAGE_SETTLED,
         }
     }
@@ -264,6 +307,7 @@ impl From<TransferQuery> for proto::GetTransferStatusRequest {
             transfer_id: query.transfer_id.to_string(),
             valid_until_ms: query.valid_until_ms,
             allow_partial: false,
+            protocol_version: Some(ProtocolVersion::LATEST.to_number().into()),
         }
     }
 }
@@ -286,12 +330,18 @@ fn describe_output(output: &OutputStatus, detail: Detail) -> proto::OutputStatus
         OutputStatus::ExitCertified(_) => (None, None),
         OutputStatus::ClaimCommitted { height } => (Some(*height), None),
         OutputStatus::Settled(receipt) => (Some(receipt.certificate.header.height), Some(receipt)),
+        OutputStatus::Returned(receipt) => (Some(receipt.certificate.header.height), None),
     };
     proto::OutputStatus {
         stage: proto::Stage::from(output.get_stage()).into(),
         waiting_for: output.get_waiting_for().into(),
         destination_height: height.map(|height| height.0),
         receipt: receipt.map(|receipt| proto::ClaimReceipt::new(receipt, detail)).into(),
+        return_receipt: output.get_return().map(encode_field).unwrap_or_default(),
+        return_reason: output.get_return().map(|it| describe_reason(it.reason)).unwrap_or_default(),
+        returned_at_ms: output
+            .get_return()
+            .map(|it| it.certificate.inclusion.get_checkpoint().time_ms),
     }
 }
 
@@ -300,9 +350,15 @@ fn parse_output(exit: &Exit, output: &proto::OutputStatus) -> Result<OutputStatu
         Some(STAGE_SETTLED) => {
             decode_field("receipt", &output.receipt.encoded).map(OutputStatus::Settled)
         }
+        Some(STAGE_RETURNED) => {
+            decode_field("return_receipt", &output.return_receipt).map(OutputStatus::Returned)
+        }
         Some(STAGE_CLAIM_COMMITTED) => {
             let height = parse_height("destination_height", output.destination_height)?;
             Ok(OutputStatus::ClaimCommitted { height })
+        }
+        _ if output.waiting_for == WAITING_FOR_NOTHING_RETURNED => {
+            Err(refuse_field("return_receipt", "a returned output needs it"))
         }
         _ => ClaimWait::parse(output.waiting_for.as_known(), exit.source, exit.payment.token)
             .map(OutputStatus::ExitCertified),

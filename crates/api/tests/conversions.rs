@@ -15,6 +15,7 @@ const OUTPUT: Output = Output {
     amount: Amount(u128::MAX),
     claim_mode: ClaimMode::Manual,
     reference: None,
+    terms: OutputTerms::Final,
 };
 
 /// One operation of each kind, with every number that may be 0 at 0.
@@ -144,7 +145,12 @@ fn every_error_code_survives_a_call_and_is_readable_in_json() {
     for &code in ErrorCode::ALL {
         let error = ApiError { sequencer: Some(0), ..ApiError::new(code, "cause") };
         let sent = to_connect_error(error.clone().into());
-        assert_eq!(read_connect_error(&sent).map(ApiError::from), Some(error));
+        let received = ApiError::from(read_connect_error(&sent).unwrap());
+        match code {
+            // Only its verified receipt proves a return.
+            ErrorCode::TransferReturned => assert_eq!(received.code, ErrorCode::InvalidResponse),
+            _ => assert_eq!(received, error),
+        }
         let json: Value = serde_json::from_slice(&sent.to_json()).unwrap();
         assert_eq!(json["details"][0]["debug"]["code"], code.get_name());
         assert_eq!(json["details"][0]["debug"]["retriable"], code.is_retriable());
@@ -203,7 +209,7 @@ fn unclaimed_exit_waits_for_what_blocks_it() {
     ];
     for (claim_mode, is_over_quota, hold, expected) in cases {
         let Withdrawal { destination, payment } =
-            Output { claim_mode, ..OUTPUT }.to_withdrawal(RECIPIENT, TransferId([0; 16]));
+            Output { claim_mode, ..OUTPUT }.to_withdrawal(RECIPIENT, TransferId([0; 16]), 0);
         let (position, range_start) = (Position(0), Position(0));
         let exit = Exit { source: ChainId(1), position, range_start, destination, payment };
         let status = OutputStatus::new(&exit, is_over_quota, ExitStatus::Unclaimed { hold });

@@ -45,6 +45,7 @@ fn sign_transfer(number: u64, wallets: &[SecretKey], registry: &Registry) -> Sig
         amount: Amount(1),
         claim_mode: ClaimMode::Automatic,
         reference: None,
+        terms: OutputTerms::Final,
     };
     let action = Action::Withdraw { outputs: vec![output] };
     Operation { chain, transfer_id, valid_until_ms: u64::MAX, action, guard: None }
@@ -99,7 +100,7 @@ fn main() {
         }
         let inputs = operations.par_iter().zip(&mut claims).zip(0..chain_count).map(
             |((operations, claims), chain)| {
-                let batch = LedgerBatch::new(operations);
+                let batch = LedgerBatch::new(operations, 0);
                 let ledger_hash = batch.compute_ledger_hash();
                 EpochInput {
                     ledger_hash,

@@ -20,12 +20,13 @@ const CHECKPOINT_GENERATION_SIZE: usize = 7 << 16;
 
 pub(crate) struct CheckedEpoch {
     pub statistics: EpochStatistics,
+    /// Without the returned claims.
     pub credits: Vec<Exit>,
     /// By operation.
     pub senders: Vec<Address>,
     pub outflow_levels: Vec<(TokenId, OutflowLevel)>,
     pub exit_flows: Flows,
-    /// The credits under each epoch of a source.
+    /// The claims under each epoch of a source. A returned one counts, as its derived exit does.
     pub credit_flows: Vec<(ExitSummary, BTreeMap<TokenId, Flow>)>,
 }
 
@@ -95,7 +96,7 @@ fn check_epoch(
             .and_then(|()| registry.check_upgrades(&signed.operation, header.registry_version));
         validated.map_err(|cause| EpochFault::InvalidOperation { index, cause })?;
     }
-    let batch = LedgerBatch::new(operations);
+    let batch = LedgerBatch::new(operations, header.timestamp_ms);
     for (field, is_equal) in [
         ("withdrawals", batch.withdrawals == witness.input.withdrawals),
         ("token_operations", batch.token_operations == witness.input.token_operations),
@@ -120,7 +121,7 @@ fn check_epoch(
         senders: operations.iter().map(SignedOperation::compute_sender).collect(),
         exit_flows: sum_exits(&executed.exits, |exit| (exit.destination, exit.payment.token)),
         credit_flows,
-        credits: executed.credits,
+        credits: executed.iterate_credits().map(|(_, exit)| *exit).collect(),
         outflow_levels: executed.outflow_levels,
     })
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use buttonwood_merkle::map::NoSource;
 use buttonwood_protocol::{
     Address, Amount, BalanceTree, ChainId, Hash, LedgerState, OutflowLevel, RecordKey, TokenId,
-    TokenSupply, TransferId, WalletRecord,
+    TokenSupply, TransferId, WALLET_RULES_RECORD, WalletRecord,
 };
 use buttonwood_storage::Store;
 use foldhash::{HashMap, HashSet};
@@ -36,6 +36,8 @@ pub(crate) struct Wallets {
     /// Those that `store` does not have yet.
     pub new_transfer_ids: HashSet<(Address, TransferId)>,
     new_records: BTreeMap<(Address, RecordKey), WalletRecord>,
+    /// `None` until it has been looked up.
+    has_wallet_rules: Option<bool>,
     pub holdings: Holdings,
     /// The tokens whose entry in `tree` is behind `holdings`.
     changed_tokens: BTreeSet<TokenId>,
@@ -52,6 +54,7 @@ impl Wallets {
             changed_balance_count: 0,
             new_transfer_ids: HashSet::default(),
             new_records: BTreeMap::new(),
+            has_wallet_rules: None,
             changed_tokens: holdings.sums.keys().copied().collect(),
             holdings: Holdings { sums: holdings.sums, ..Holdings::default() },
             tree: BalanceTree::default(),
@@ -168,6 +171,15 @@ impl LedgerState for Wallets {
     }
 
     fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
+        self.has_wallet_rules.take_if(|_| (wallet, key) == WALLET_RULES_RECORD);
         self.new_records.insert((wallet, key), record);
+    }
+
+    fn has_wallet_rules(&mut self) -> bool {
+        if self.has_wallet_rules.is_none() {
+            let (wallet, key) = WALLET_RULES_RECORD;
+            self.has_wallet_rules = Some(self.get_record(wallet, key).is_some());
+        }
+        self.has_wallet_rules == Some(true)
     }
 }

@@ -30,6 +30,7 @@ fn build_withdrawal(amount: u128) -> Action {
         amount: Amount(amount),
         claim_mode,
         reference: None,
+        terms: OutputTerms::Final,
     };
     Action::Withdraw { outputs: vec![output] }
 }
@@ -115,7 +116,7 @@ impl History {
         operations: Vec<SignedOperation>,
         edit: impl FnOnce(&mut EpochInput),
     ) {
-        let batch = LedgerBatch::new(&operations);
+        let batch = LedgerBatch::new(&operations, 0);
         let mut input = EpochInput {
             timestamp_ms: self.state.get_header().timestamp_ms,
             stored_height: self.state.get_header().height,

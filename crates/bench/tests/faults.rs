@@ -132,6 +132,14 @@ fn crashes_power_loss_and_wrong_clocks_lose_nothing_acknowledged() {
 }
 
 #[test]
+fn each_returnable_transfer_has_one_outcome_across_failovers() {
+    let report = run_trace(&generate_trace("returns", 20), "adaptive");
+    for name in ["returned_count", "credited_count"] {
+        assert_counts_positive(&report, "send_returnable_transfers", name, 1);
+    }
+}
+
+#[test]
 fn a_refused_or_expired_transfer_never_executes_when_it_is_resent() {
     let report = run_trace(&generate_trace("final-errors", 20), "adaptive");
     assert_counts_positive(&report, "send_expiring_transfers", "expired_count", 1);

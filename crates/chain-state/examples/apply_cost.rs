@@ -6,8 +6,8 @@ use buttonwood_chain_state::testing::{TestChain, build_row_command};
 use buttonwood_chain_state::{Command, SealedEpoch};
 use buttonwood_protocol::testing::TOKEN;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, Operation, Output, PublicKey, Signature, SignedOperation,
-    TransferId, WalletKey,
+    Action, Amount, ChainId, ClaimMode, Operation, Output, OutputTerms, PublicKey, Signature,
+    SignedOperation, TransferId, WalletKey,
 };
 use buttonwood_replication::StateMachine;
 use bytes::Bytes;
@@ -36,7 +36,15 @@ fn draw_output(random: &mut StdRng, destination: u32, wallet: WalletKey, amount:
     let (recipient, amount) =
         (wallet.compute_address(), Amount(amount + random.random_range(0..amount)));
     let (destination, claim_mode) = (ChainId(destination), ClaimMode::Automatic);
-    Output { destination, recipient, token: TOKEN, amount, claim_mode, reference: None }
+    Output {
+        destination,
+        recipient,
+        token: TOKEN,
+        amount,
+        claim_mode,
+        reference: None,
+        terms: OutputTerms::Final,
+    }
 }
 
 /// Returns epochs that credit wallets, and epochs in which those withdraw. A replica checks no signature.
@@ -50,7 +58,11 @@ fn seal_epochs(epoch_size: usize, skips_block: bool) -> [Vec<SealedEpoch>; 2] {
             if is_credit {
                 let withdrawals = Vec::from_iter(wallets.iter().map(|wallet| {
                     let (sender, id) = (draw_wallet(random).compute_address(), random.random());
-                    draw_output(random, 0, *wallet, 1_000_000).to_withdrawal(sender, TransferId(id))
+                    draw_output(random, 0, *wallet, 1_000_000).to_withdrawal(
+                        sender,
+                        TransferId(id),
+                        0,
+                    )
                 }));
                 bundles = chain.network.certify_withdrawals(1, withdrawals);
             } else {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use buttonwood_delivery::ExitLog;
+use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimMode, ClaimReceipt, EpochHeader, EpochRecord,
     EpochTransfers, ExecutedEpoch, Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt,
@@ -10,6 +11,7 @@ use buttonwood_protocol::{
 };
 
 use super::EncodedWitness;
+use super::epoch_reader::check_credited;
 use super::tables::decode_value;
 
 #[derive(Debug)]
@@ -18,7 +20,8 @@ pub struct Epoch {
     pub witness: EncodedWitness,
     /// The lowest sequence among the checkpoints of its claims.
     pub first_claimed_sequence: Option<u64>,
-    /// Without its withdrawals and token operations, which are in the witness.
+    /// Without its withdrawals and token operations, which are in the witness. Its `exit_indexes` count
+    /// the derived exits too.
     pub batch: LedgerBatch,
     /// Operation `i` has the outputs from `output_offsets[i]` up to `output_offsets[i + 1]`.
     output_offsets: Vec<usize>,
@@ -53,7 +56,13 @@ impl Epoch {
         executed: Arc<ExecutedEpoch>,
         batch: LedgerBatch,
     ) -> Self {
-        let batch = LedgerBatch { withdrawals: Vec::new(), token_operations: Vec::new(), ..batch };
+        let mut batch =
+            LedgerBatch { withdrawals: Vec::new(), token_operations: Vec::new(), ..batch };
+        if !executed.returns.is_empty() {
+            let exits = (0..).zip(&executed.exits);
+            let indexes = Vec::from_iter(exits.filter(|(_, it)| !it.payment.terms.is_return()));
+            batch.exit_indexes.iter_mut().for_each(|index| *index = indexes[*index as usize].0);
+        }
         let claims = witness.input.claims.iter();
         let first_claimed_sequence =
             claims.map(|claims| claims.checkpoint.checkpoint.sequence).min();
@@ -71,7 +80,8 @@ impl Epoch {
     pub fn from_archive(record: &[u8]) -> Self {
         let EpochRecord { witness, operations } = decode_value(record);
         let executed = witness.execute().expect("an archived witness executes");
-        Self::from_record(witness, &operations, executed, LedgerBatch::new(&operations))
+        let batch = LedgerBatch::new(&operations, executed.header.timestamp_ms);
+        Self::from_record(witness, &operations, executed, batch)
     }
 
     pub fn get_header(&self) -> &EpochHeader {
@@ -115,7 +125,7 @@ impl Epoch {
     }
 }
 
-/// The methods of `EpochReader`, which cannot fail in memory.
+/// The methods of `EpochReader`, whose reads cannot fail in memory.
 impl Epoch {
     pub fn load_exit_log(&self) -> ExitLog {
         ExitLog::from_executed(self.executed.clone())
@@ -161,11 +171,14 @@ impl Epoch {
         &self,
         claim_index: u32,
         certificate: Arc<Certificate>,
-    ) -> ClaimReceipt {
+    ) -> Result<ClaimReceipt, ApiError> {
         let proof =
             self.executed.claim_log.prove(&[claim_index.into()]).expect("the credit exists");
         let exit = self.executed.credits[claim_index as usize];
-        ClaimReceipt { certificate, exit, claim_index, proof }
+        check_credited(
+            ClaimReceipt { certificate, exit, claim_index, proof },
+            &self.executed.returns,
+        )
     }
 
     pub fn build_claim_bundle(
@@ -190,10 +203,10 @@ impl Epoch {
         certificate: Arc<Certificate>,
     ) -> EpochTransfers {
         let transfers = match kind {
-            TransferKind::Exits => self.executed.exits.clone(),
-            TransferKind::Credits => self.executed.credits.clone(),
+            TransferKind::Exits => (self.executed.exits.clone(), &[][..]),
+            TransferKind::Credits => (self.executed.credits.clone(), &self.executed.returns[..]),
         };
-        EpochTransfers { certificate, transfers, witness_bytes: self.witness.len() as u32 }
+        EpochTransfers::new(certificate, transfers, self.witness.len() as u32)
     }
 }
 

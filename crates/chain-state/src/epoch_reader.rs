@@ -6,8 +6,9 @@ use std::sync::Arc;
 use buttonwood_delivery::ExitLog;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    BatchReceipt, Certificate, ClaimBundle, ClaimReceipt, EpochTransfers, Exit, Hash,
-    OperationReceipt, Position, ReceiptLog, SignedOperation, TransferKind,
+    BatchReceipt, Certificate, ClaimBundle, ClaimReceipt, ClaimReturn, EpochTransfers, Exit, Hash,
+    OperationReceipt, Position, ReceiptLog, ReturnReceipt, SignedOperation, TransferKind,
+    find_return_reason,
 };
 
 use super::Epoch;
@@ -41,7 +42,9 @@ pub trait ItemReader {
     fn get_booking_time_ms(&self) -> u64;
     fn count_items(&self) -> ItemCounts;
     fn list_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError>;
+    /// They include the claims of [`Self::get_returns`].
     fn list_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError>;
+    fn get_returns(&self) -> &[ClaimReturn];
     fn list_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError>;
 
     fn read_exit(&self, index: u32) -> Result<Exit, ApiError> {
@@ -64,6 +67,7 @@ pub struct EpochItems {
     pub booked_at_ms: u64,
     pub exits: Vec<Exit>,
     pub credits: Vec<Exit>,
+    pub returns: Vec<ClaimReturn>,
     pub operations: Vec<SignedOperation>,
 }
 
@@ -100,13 +104,17 @@ impl ItemReader for EpochItems {
         Ok(self.credits[indexes.start as usize..indexes.end as usize].to_vec())
     }
 
+    fn get_returns(&self) -> &[ClaimReturn] {
+        &self.returns
+    }
+
     fn list_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError> {
         Ok(self.operations[indexes.start as usize..indexes.end as usize].to_vec())
     }
 }
 
-/// What receipts and proofs are made from. Every index and position is in the epoch. Every error is
-/// retriable.
+/// What receipts and proofs are made from. Every index and position is in the epoch. Every error but
+/// that of a returned claim is retriable.
 pub trait EpochReader {
     /// `indexes` ascend, and there is at least one.
     fn build_batch_receipt(
@@ -124,6 +132,7 @@ pub trait EpochReader {
         certificate: Arc<Certificate>,
     ) -> Result<OperationReceipt, ApiError>;
 
+    /// Fails with [`ApiError::from_return`] if the epoch has returned that claim.
     fn build_claim_receipt(
         &self,
         claim_index: u32,
@@ -145,6 +154,18 @@ pub trait EpochReader {
     ) -> Result<EpochTransfers, ApiError>;
 
     fn load_exit_log(&self) -> Result<ExitLog, ApiError>;
+}
+
+/// `receipt` has the path of a leaf under the `claim_root` of an epoch with `returns`.
+pub(crate) fn check_credited(
+    receipt: ClaimReceipt,
+    returns: &[ClaimReturn],
+) -> Result<ClaimReceipt, ApiError> {
+    let Some(reason) = find_return_reason(returns, receipt.claim_index) else { return Ok(receipt) };
+    let ClaimReceipt { certificate, exit, claim_index, proof } = receipt;
+    Err(ApiError::from_return(
+        ReturnReceipt { certificate, exit, reason, claim_index, proof }.into(),
+    ))
 }
 
 /// What the indexes of a [`BatchReceipt`] count.
@@ -197,7 +218,7 @@ impl EpochReader for Epoch {
         claim_index: u32,
         certificate: Arc<Certificate>,
     ) -> Result<ClaimReceipt, ApiError> {
-        Ok(Self::build_claim_receipt(self, claim_index, certificate))
+        Self::build_claim_receipt(self, claim_index, certificate)
     }
 
     fn build_claim_bundle(

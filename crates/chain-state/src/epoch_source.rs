@@ -260,12 +260,13 @@ impl EpochSource {
                     booked_at_ms: epoch.get_booking_time_ms(),
                     exits: epoch.list_exits(0..counts.exit_count)?,
                     credits: epoch.list_credits(0..counts.credit_count)?,
+                    returns: epoch.get_returns().to_vec(),
                     operations: epoch.list_operations(0..counts.operation_count)?,
                 }]
             }
             Self::Staged { record, certificate, .. } => {
                 let EpochRecord { witness, operations } = decode_value(&record);
-                let ExecutedEpoch { header, exits, credits, .. } =
+                let ExecutedEpoch { header, exits, credits, returns, .. } =
                     witness.execute().map_err(report_read_failure)?;
                 vec![EpochItems {
                     timestamp_ms: header.timestamp_ms,
@@ -276,6 +277,7 @@ impl EpochSource {
                     booked_at_ms: certificate.map_or(0, |it| it.inclusion.get_checkpoint().time_ms),
                     exits,
                     credits,
+                    returns,
                     operations,
                 }]
             }

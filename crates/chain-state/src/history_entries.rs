@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::listing::{CursorPage, EntryId, EntryKind, HistoryEntry};
-use buttonwood_protocol::{Action, ChainId, Exit, Height, SignedOperation, TokenId};
+use buttonwood_protocol::{
+    Action, ChainId, Exit, Height, PaymentTerms, SignedOperation, TokenId, find_return_reason,
+};
 
 use super::{EntryLocation, ItemReader};
 
@@ -75,8 +77,14 @@ impl EntryReader<'_> {
                 return Ok(entries.collect());
             }
         };
+        // A returned claim and its derived exit change no balance here.
+        let is_entry = |(index, exit): &(u32, Exit)| match kind {
+            EntryKind::Received => find_return_reason(self.epoch.get_returns(), *index).is_none(),
+            _ => !exit.payment.terms.is_return(),
+        };
         Ok(indexes
             .zip(exits)
+            .filter(is_entry)
             .map(|(index, exit)| self.build_exit_entry(kind, index, exit))
             .collect())
     }
@@ -98,6 +106,7 @@ impl EntryReader<'_> {
             amount: payment.amount,
             transfer_id: payment.transfer_id,
             reference: payment.reference,
+            terms: payment.terms,
         }
     }
 
@@ -114,7 +123,9 @@ impl EntryReader<'_> {
             }
             Action::Withdraw { .. }
             | Action::SetRecords { .. }
-            | Action::SetTokenAuthority { .. } => return None,
+            | Action::SetTokenAuthority { .. }
+            | Action::SetWallet { .. }
+            | Action::RequireOpenWallets { .. } => return None,
         };
         Some(HistoryEntry {
             id: EntryLocation { height: self.height, kind, index }.to_id(),
@@ -131,6 +142,7 @@ impl EntryReader<'_> {
             amount,
             transfer_id: signed.operation.transfer_id,
             reference: signed.operation.action.get_local_reference().copied(),
+            terms: PaymentTerms::Final,
         })
     }
 }

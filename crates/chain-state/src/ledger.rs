@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, Height, LedgerState, RecordKey, TokenId, TokenSupply, WalletRecord,
+    Address, Amount, Height, LedgerState, RecordKey, TokenId, TokenSupply, WALLET_RULES_RECORD,
+    WalletRecord,
 };
 use buttonwood_storage::{Store, StoreView};
 use tokio::time::Instant;
@@ -84,6 +85,8 @@ pub struct DraftLedger {
     unapplied: VecDeque<(Height, Arc<LedgerWrites>)>,
     /// It has every balance in `unapplied` and `writes`.
     pub cache: BalanceCache,
+    /// `None` until the store has been asked.
+    has_wallet_rules: Option<bool>,
 }
 
 impl DraftLedger {
@@ -153,7 +156,17 @@ impl<S: Borrow<StoreView>> LedgerState for Overlay<'_, S> {
     }
 
     fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
+        if (wallet, key) == WALLET_RULES_RECORD {
+            self.changes.has_wallet_rules = Some(true);
+        }
         self.changes.writes.records.insert((wallet, key), record);
+    }
+
+    #[inline]
+    fn has_wallet_rules(&mut self) -> bool {
+        let read_store =
+            || RECORDS.read_or_stop(self.store.borrow(), &WALLET_RULES_RECORD).is_some();
+        *self.changes.has_wallet_rules.get_or_insert_with(read_store)
     }
 }
 

@@ -4,6 +4,7 @@ mod abandonment;
 mod epochs;
 mod lost_history;
 mod rebuild;
+mod returns;
 pub(super) mod rewind;
 #[cfg(test)]
 mod rule_tests;

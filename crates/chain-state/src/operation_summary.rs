@@ -63,6 +63,10 @@ impl OperationSummary {
                 self.records.extend(changes.iter().map(|it| ((key.0, it.key), it.record.clone())));
                 return self.add_withdrawal(key, 0);
             }
+            Action::SetWallet { .. } | Action::RequireOpenWallets { .. } => {
+                self.records.extend(action.list_wallet_rules());
+                return self.add_withdrawal(key, 0);
+            }
             Action::SetTokenAuthority { authority } => {
                 self.new_authority = Some(authority);
                 return self.add_withdrawal(key, 0);

@@ -1,5 +1,7 @@
 //! The layout of a chain's store: each table's key and value, and the look-ups on it.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_delivery::DeliveryProgress;
 use buttonwood_merkle::map::{NodeSource, StoredNode};
@@ -27,6 +29,10 @@ pub const SUPPLIES: Table<u32, TokenSupply> = Table::new(4);
 pub const RECORDS: Table<(Address, RecordKey), WalletRecord> = Table::new(40);
 /// The token authority before each epoch that has changed it.
 pub const FORMER_AUTHORITIES: Table<Height, Address> = Table::new(41);
+/// The records with reserved keys as they were before each epoch that has set some.
+pub const FORMER_WALLET_RULES: Table<Height, FormerRecords> = Table::new(42);
+/// By source and position, the height of each claim that was returned.
+pub const RETURNED_CLAIMS: Table<(ChainId, Position), Height> = Table::new(43);
 /// Only what release 0.1.0 executed; see `operation_index.rs`.
 pub const OPERATIONS: Table<OperationKey, ItemLocation> = Table::new(5);
 /// By source and the last position of the run.
@@ -77,6 +83,8 @@ pub const LAST_RUN: Table<(), (RunId, Hash)> = Table::new(19);
 /// Stored with the transfer id first, so that one range holds every sender of an id.
 pub type OperationKey = (Address, TransferId);
 
+pub type FormerRecords = BTreeMap<(Address, RecordKey), Option<WalletRecord>>;
+
 /// An operation or a credit, by its epoch and its index there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ItemLocation {
@@ -124,7 +132,7 @@ pub struct EpochLocation {
     pub completed_subtrees: Vec<Hash>,
 }
 
-/// Returns where `position` of `source` was credited, if it was.
+/// Returns where `position` of `source` was credited or returned, if it was.
 pub fn find_claim(
     view: &StoreView,
     source: ChainId,
@@ -152,6 +160,22 @@ pub fn find_claims(
         }));
     }
     Ok(locations)
+}
+
+/// Returns for each of the `positions` of `source` the height at which it was returned, if it was.
+pub fn find_returns(
+    view: &StoreView,
+    source: ChainId,
+    positions: &[Position],
+) -> Result<Vec<Option<Height>>, StorageError> {
+    let span = positions.iter().min().zip(positions.iter().max());
+    let find_any = |(first, last): (&Position, &Position)| {
+        RETURNED_CLAIMS.find_first(view, &(source, *first), &(source, last.next()))
+    };
+    match span.map(find_any).transpose()?.flatten() {
+        None => Ok(vec![None; positions.len()]),
+        Some(_) => positions.iter().map(|it| RETURNED_CLAIMS.read(view, &(source, *it))).collect(),
+    }
 }
 
 /// Returns the height of the first epoch with an exit at or after `position`.

@@ -109,7 +109,7 @@ impl WalletIndex {
         };
         let height = epoch.header.height;
         let build_id = |kind, index| EntryLocation { height, kind, index }.to_id().0;
-        for (index, Exit { payment, .. }) in (0..).zip(&epoch.credits) {
+        for (index, Exit { payment, .. }) in epoch.iterate_credits() {
             let id = build_id(EntryKind::Received, index);
             self.add_entry(store, storage, id, payment.recipient, payment.reference.as_ref());
         }
@@ -126,14 +126,10 @@ impl WalletIndex {
             }
         }
         for (index, exit) in (0..).zip(&epoch.exits) {
-            let id = build_id(EntryKind::Sent, index);
-            self.add_entry(
-                store,
-                storage,
-                id,
-                exit.payment.sender,
-                exit.payment.reference.as_ref(),
-            );
+            let (id, payment) = (build_id(EntryKind::Sent, index), &exit.payment);
+            if !payment.terms.is_return() {
+                self.add_entry(store, storage, id, payment.sender, payment.reference.as_ref());
+            }
             let key = build_recipient_key(exit.destination, exit.payment.recipient);
             self.recipients.add_item(store, storage, exit.position.0, &[&key]);
         }

@@ -285,10 +285,17 @@ impl Checker {
             return Err(CheckError::InvalidWitness { registry_version, cause });
         }
         let epoch = verify_witness_cached(&registry, &witness, &self.checkpoint_cache);
-        let header = epoch.map_err(convert_error)?.header;
+        let epoch = epoch.map_err(convert_error)?;
+        let (header, return_count) = (epoch.header, epoch.returns.len() as u32);
         let (header_hash, network) = (header.compute_hash(), registry.get_network());
         Ok(PendingAttestation {
-            attestation: Attestation::sign(&header_hash, checker, registry_version, network, &key),
+            attestation: Attestation::sign_with_returns(
+                (&header_hash, return_count),
+                checker,
+                registry_version,
+                network,
+                &key,
+            ),
             header,
             header_hash,
             checkpoints: witness.input.claims.iter().map(|claims| claims.checkpoint).collect(),

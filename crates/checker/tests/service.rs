@@ -50,6 +50,7 @@ fn build_witness(exit_count: usize, registry_version: u32) -> (Witness, EpochHea
         transfer_id: TransferId([0; 16]),
         claim_mode: ClaimMode::Automatic,
         reference: None,
+        terms: PaymentTerms::Final,
     };
     let input = EpochInput {
         registry_version: RegistryVersion(registry_version),

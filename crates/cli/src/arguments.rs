@@ -85,6 +85,9 @@ pub enum Command {
     /// Show or set which exits a chain claims
     #[command(subcommand)]
     Policy(crate::policy::PolicyCommand),
+    /// Show or set which wallets of a chain are open or blocked
+    #[command(subcommand)]
+    WalletState(crate::wallet_states::WalletStateCommand),
     #[command(flatten)]
     Claim(crate::claims::ClaimCommand),
     #[command(flatten)]

@@ -14,7 +14,7 @@ use buttonwood_deployment::{
 };
 use buttonwood_protocol::{
     Action, Address, Allocation, Amount, ChainId, ClaimBundle, ClaimMode, ClaimReceipt, GroupId,
-    Output, TokenId,
+    Output, OutputTerms, TokenId,
 };
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use serde_json::json;
@@ -133,6 +133,7 @@ impl Demo {
             amount: Amount(amount),
             claim_mode,
             reference: None,
+            terms: OutputTerms::Final,
         }
     }
 

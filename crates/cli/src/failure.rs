@@ -27,6 +27,8 @@ pub enum FailureClass {
     Duplicate = 7,
     /// A reconciliation or backup found nothing wrong, but does not cover everything.
     Incomplete = 8,
+    /// The sender was debited, and a destination has returned at least one payment.
+    Returned = 9,
     Interrupted = 130,
 }
 
@@ -128,6 +130,7 @@ impl From<ApiError> for Failure {
         let class = match error.code {
             _ if error.is_retriable() => FailureClass::Retriable,
             ErrorCode::InvalidArgument | ErrorCode::InvalidAddress => FailureClass::Usage,
+            ErrorCode::TransferReturned => FailureClass::Returned,
             _ => FailureClass::Refused,
         };
         Self::new(class, error.code.get_name(), error.message)

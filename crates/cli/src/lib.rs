@@ -42,6 +42,7 @@ mod tokens;
 mod transfer;
 mod views;
 mod wallet;
+mod wallet_states;
 
 use std::process::ExitCode;
 
@@ -76,6 +77,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Wallet(command) => wallet::run_command(command),
         Command::Transfer(arguments) => run_async(transfer::run_command(*arguments, options)),
         Command::Token(command) => run_async(tokens::run_command(command, options)),
+        Command::WalletState(command) => run_async(wallet_states::run_command(command, options)),
         Command::Policy(command) => run_async(policy::run_command(command, options)),
         Command::Backup(command) => run_async(backup::run_command(command)),
         Command::Rebuild(arguments) => run_async(recovery::rebuild(arguments, options)),

@@ -14,7 +14,7 @@ use crate::arguments::{GlobalOptions, parse_address, parse_transfer_id};
 use crate::connection::connect;
 use crate::failure::Failure;
 use crate::output::{format_precise_time, print_notice};
-use crate::views::{add_amount, describe_transfer, get_kind_name};
+use crate::views::{add_amount, add_terms, describe_transfer, get_kind_name};
 
 /// A report is built in memory.
 const MAX_LIMIT: i64 = 100_000;
@@ -245,7 +245,7 @@ fn describe_entry(entry: &HistoryEntry, registry: &Registry) -> Value {
         "is_self_transfer": entry.is_self_transfer(),
         "page_token": PageRequest::after_entry(entry).token,
     });
-    add_amount(view, entry.token, entry.amount, registry)
+    add_terms(add_amount(view, entry.token, entry.amount, registry), entry.terms)
 }
 
 fn describe_unclaimed(transfer: &UnclaimedTransfer, registry: &Registry) -> Value {
@@ -263,7 +263,7 @@ fn describe_unclaimed(transfer: &UnclaimedTransfer, registry: &Registry) -> Valu
         "reference": payment.reference.as_ref().map(Reference::as_str),
         "waiting_for": transfer.wait.to_string(),
     });
-    add_amount(view, payment.token, payment.amount, registry)
+    add_terms(add_amount(view, payment.token, payment.amount, registry), payment.terms)
 }
 
 /// Anyone can reuse an id for a transfer to a stalled chain, so a failed status hides no other match.

@@ -154,7 +154,7 @@ async fn has_only_empty_epochs(
     start: Height,
     end: Height,
 ) -> Result<bool, ApiError> {
-    let empty_hash = LedgerBatch::new(&[]).compute_ledger_hash();
+    let empty_hash = LedgerBatch::new(&[], 0).compute_ledger_hash();
     for height in (start.next().0..=end.0).map(Height) {
         let header = &client.get_certificate(chain, Some(height)).await?.header;
         if header.claim_count > 0 || header.ledger_hash != empty_hash {

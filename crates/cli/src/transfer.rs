@@ -1,13 +1,14 @@
 //! `transfer`: pays wallets on the same chain or on others, and waits for settlement.
 
 use buttonwood_client::{
-    ApiError, ClaimWait, Client, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy, Stage,
+    ApiError, ClaimWait, Client, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy,
     TransferStatus,
 };
 use buttonwood_input::{parse_amount, parse_token, refuse_value};
+use buttonwood_protocol::limits::MIN_LIFETIME_SECONDS;
 use buttonwood_protocol::{
-    Action, Address, ChainId, ClaimMode, Exit, OperationReceipt, Output, Reference, Registry,
-    TransferId,
+    Action, Address, ChainId, ClaimMode, Exit, OperationReceipt, Output, OutputTerms, Reference,
+    Registry, TransferId,
 };
 use clap::{ArgGroup, Args};
 use futures::future::join_all;
@@ -48,6 +49,14 @@ pub struct TransferArguments {
     /// Leave the exits for `claim`, even if a destination refuses them now; return once certified
     #[arg(long, conflicts_with = "file")]
     manual: bool,
+    /// Let a destination that refuses a payment send it back, for example if the recipient's wallet is
+    /// blocked or not open
+    #[arg(long)]
+    returnable: bool,
+    /// Send a payment back unless it is credited this many seconds after its debit; implies --returnable
+    #[arg(long, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(MIN_LIFETIME_SECONDS)..))]
+    lifetime: Option<u32>,
     /// Return once the exits are certified, without waiting for their credits
     #[arg(long)]
     pub no_wait: bool,
@@ -56,6 +65,10 @@ pub struct TransferArguments {
 }
 
 impl TransferArguments {
+    pub fn get_terms(&self) -> OutputTerms {
+        OutputTerms::new(self.returnable, self.lifetime)
+    }
+
     fn build_action(&self, chain: ChainId, registry: &Registry) -> Result<Action, ApiError> {
         let claim_mode = if self.manual { ClaimMode::Manual } else { ClaimMode::Automatic };
         let build_output = |destination, recipient, token: &str, amount: &str| {
@@ -68,6 +81,7 @@ impl TransferArguments {
                 amount,
                 claim_mode,
                 reference: self.reference,
+                terms: self.get_terms(),
             })
         };
         let (Some(recipient), Some(token), Some(amount)) = (self.to, &self.token, &self.amount)
@@ -87,8 +101,9 @@ impl TransferArguments {
         };
         match build_output(self.destination.unwrap_or(chain), recipient, token, amount)? {
             output if output.destination != chain => Ok(Action::Withdraw { outputs: vec![output] }),
-            _ if self.manual => {
-                let message = "--manual needs a --destination other than --chain";
+            Output { terms, .. } if self.manual || terms.is_returnable() => {
+                let option = if self.manual { "--manual" } else { "a returnable payment" };
+                let message = format!("{option} needs a --destination other than --chain");
                 Err(ApiError::new(ErrorCode::InvalidArgument, message))
             }
             Output { token, amount, .. } => {
@@ -127,13 +142,23 @@ pub async fn run_command(
     let unknown_indexes = Vec::from_iter(
         (0..outputs.len()).filter(|index| !is_reported && is_pending(&outputs[*index])),
     );
+    let returns = Vec::from_iter(outputs.iter().filter_map(OutputStatus::get_return).cloned());
+    let output_count = outputs.len();
     let mut report = signer.describe_submission(transfer_id, receipt, outputs);
     for index in unknown_indexes {
         report["outputs"][index]["waiting_for"] = json!(
             "unknown: its status could not be read, and its destination may have credited it"
         );
     }
-    let Err(error) = result else { return Ok(report) };
+    let Err(error) = result else {
+        let Some(first) = returns.first() else { return Ok(report) };
+        let note = format!(
+            "{} of {output_count} outputs were returned; to pay those again, use a new --id",
+            returns.len()
+        );
+        let failure = Failure::from(ApiError::from_return(first.clone()));
+        return Err(failure.with_partial_report(report).with_note(note));
+    };
     Err(Failure::from(error).into_retriable().with_partial_report(report).with_note(format!(
         "the sender is debited and the exits stay claimable, so do not repeat the command except \
          with --id {transfer_id}"
@@ -167,7 +192,7 @@ fn list_proven_outputs(client: &Client, receipt: &OperationReceipt) -> Vec<Outpu
 }
 
 fn is_pending(output: &OutputStatus) -> bool {
-    !output.is_external() && output.get_stage() != Stage::Settled
+    !output.is_external() && !output.get_stage().is_resolved()
 }
 
 /// Settles each output that is not external, independently of the others. Unless `outputs` are
@@ -184,10 +209,10 @@ async fn settle_outputs(
         .enumerate()
         .filter(|(_, (output, _))| is_pending(output));
     let settlements = pending.map(|(index, (output, exit))| async move {
-        *output = OutputStatus::Settled(match output.needs_own_claim() || !is_reported {
-            true => client.claim_output(receipt, index).await?,
-            false => client.wait_for_credit(exit).await?,
-        });
+        *output = OutputStatus::from_claim(match output.needs_own_claim() || !is_reported {
+            true => client.claim_output(receipt, index).await,
+            false => client.wait_for_credit(exit).await,
+        })?;
         Ok(())
     });
     join_all(settlements).await.into_iter().collect()

@@ -4,7 +4,8 @@ use buttonwood_client::listings::EntryKind;
 use buttonwood_client::{OutputStatus, TransferQuery, TransferStatus};
 use buttonwood_input::format_decimal;
 use buttonwood_protocol::{
-    Amount, Certificate, ClaimMode, ClaimReceipt, Exit, Reference, Registry, TokenId, TokenListing,
+    Amount, Certificate, ClaimMode, ClaimReceipt, Exit, PaymentTerms, Reference, Registry, TokenId,
+    TokenListing,
 };
 use serde_json::{Value, json};
 
@@ -45,6 +46,19 @@ pub fn describe_reference(reference: Option<&Reference>) -> Value {
     json!(reference.map(Reference::as_str))
 }
 
+/// Adds to the object `view` the terms of a returnable payment or of a return.
+pub fn add_terms(mut view: Value, terms: PaymentTerms) -> Value {
+    if terms.is_returnable() {
+        view["is_returnable"] = json!(true);
+        view["deadline"] = json!(terms.get_deadline_ms().map(format_precise_time));
+    }
+    if let Some((position, reason)) = terms.get_origin() {
+        view["original_position"] = json!(position.to_string());
+        view["return_reason"] = json!(reason.get_name());
+    }
+    view
+}
+
 pub fn describe_exit(exit: &Exit, registry: &Registry) -> Value {
     let payment = &exit.payment;
     let view = json!({
@@ -60,7 +74,7 @@ pub fn describe_exit(exit: &Exit, registry: &Registry) -> Value {
         },
         "reference": describe_reference(payment.reference.as_ref()),
     });
-    add_amount(view, payment.token, payment.amount, registry)
+    add_terms(add_amount(view, payment.token, payment.amount, registry), payment.terms)
 }
 
 pub fn describe_credit(receipt: &ClaimReceipt, registry: &Registry) -> Value {
@@ -77,6 +91,7 @@ fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> V
             (Some(*height), Some("the certificate of the destination's epoch".to_owned()))
         }
         OutputStatus::Settled(receipt) => (Some(receipt.certificate.header.height), None),
+        OutputStatus::Returned(receipt) => (Some(receipt.certificate.header.height), None),
     };
     let settled_at = match status {
         OutputStatus::Settled(receipt) => Some(format_booking_time(&receipt.certificate)),
@@ -92,7 +107,13 @@ fn describe_output(exit: &Exit, status: &OutputStatus, registry: &Registry) -> V
         "settled_at": settled_at,
         "waiting_for": waiting_for,
     });
-    add_amount(view, exit.payment.token, exit.payment.amount, registry)
+    let view = add_amount(view, exit.payment.token, exit.payment.amount, registry);
+    let mut view = add_terms(view, exit.payment.terms);
+    if let Some(receipt) = status.get_return() {
+        view["returned_at"] = json!(format_booking_time(&receipt.certificate));
+        view["return_reason"] = json!(receipt.reason.get_name());
+    }
+    view
 }
 
 pub fn describe_transfer(

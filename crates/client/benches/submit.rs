@@ -87,6 +87,7 @@ fn certify_operations() -> (StoredReceipts, Vec<SignedOperation>) {
             amount: Amount(1),
             claim_mode: ClaimMode::Automatic,
             reference: None,
+            terms: OutputTerms::Final,
         };
         let signed = Vec::from_iter((0..EPOCH_EXITS).map(|index| {
             let (chain, transfer_id) = (ChainId(chain), TransferId([index; 16]));
@@ -95,7 +96,8 @@ fn certify_operations() -> (StoredReceipts, Vec<SignedOperation>) {
                 Operation { chain, transfer_id, valid_until_ms: u64::MAX, action, guard: None };
             operation.sign(network.registry.get_network(), &key)
         }));
-        let input = network.build_input(chain, Vec::new(), LedgerBatch::new(&signed).withdrawals);
+        let input =
+            network.build_input(chain, Vec::new(), LedgerBatch::new(&signed, 0).withdrawals);
         epochs.push(network.execute_epoch(chain, input).unwrap().0);
         operations.extend(signed);
     }

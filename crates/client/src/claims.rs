@@ -9,6 +9,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{ClaimProof, GetClaimProof};
 use buttonwood_protocol::{
     ChainId, ClaimBundle, ClaimReceipt, Exit, ExitTreeProof, OperationReceipt, Position,
+    ReturnReceipt,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -17,7 +18,8 @@ use crate::Client;
 use crate::failure::{Failure, accept_field, check_match};
 use crate::server::Server;
 
-/// One result for each exit of a bundle.
+/// One result for each exit of a bundle. A returned one has the error `TRANSFER_RETURNED`, with a
+/// verified `return_receipt`.
 pub type ClaimResults = Vec<Result<ClaimReceipt, ApiError>>;
 
 impl Client {
@@ -122,6 +124,9 @@ impl Client {
         result: proto::ClaimResult,
     ) -> Result<ClaimReceipt, Failure> {
         if let Some(error) = result.error.into_option() {
+            if !error.return_receipt.is_empty() {
+                return Err(self.accept_return(server, &error.return_receipt, exit).await?);
+            }
             return Err(error.into());
         }
         let receipt = accept_field(decode_field("receipt", &result.receipt.encoded))?;
@@ -138,6 +143,29 @@ impl Client {
         let is_of_destination = receipt.certificate.header.chain == exit.destination;
         check_match(is_of_destination && receipt.exit == *exit, "the claim receipt")?;
         self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await
+    }
+
+    /// Checks that `receipt` proves the return of `exit` by its destination.
+    pub(crate) async fn verify_return(
+        &self,
+        server: &Server,
+        receipt: &ReturnReceipt,
+        exit: &Exit,
+    ) -> Result<(), Failure> {
+        check_match(receipt.is_for(exit), "the return receipt")?;
+        self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await
+    }
+
+    /// Returns the final error `TRANSFER_RETURNED` if `encoded` is a valid return receipt of `exit`.
+    pub(crate) async fn accept_return(
+        &self,
+        server: &Server,
+        encoded: &[u8],
+        exit: &Exit,
+    ) -> Result<Failure, Failure> {
+        let receipt: ReturnReceipt = accept_field(decode_field("return_receipt", encoded))?;
+        self.verify_return(server, &receipt, exit).await?;
+        Ok(Failure::from_error(ApiError::from_return(receipt.into())))
     }
 
     /// Claims the bundles concurrently, and returns their results in order.
@@ -160,7 +188,7 @@ impl Client {
         self.claim(&bundle).await?.pop().expect("there is one result for each exit")
     }
 
-    /// Returns the receipt if the exit at `position` of `source` is claimed on `destination`.
+    /// Returns the receipt if the exit at `position` of `source` is credited on `destination`.
     pub async fn get_claim(
         &self,
         destination: ChainId,

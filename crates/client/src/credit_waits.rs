@@ -8,6 +8,7 @@ use buttonwood_api::field::encode_field;
 use buttonwood_api::limits::MAX_REQUEST_WAITS;
 use buttonwood_api::proto;
 use buttonwood_protocol::Exit;
+use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -26,7 +27,13 @@ const UNSPACED_CALL_COUNT: usize = 16;
 /// The end of a stream follows its last result. A server closes a connection that resets many streams.
 const END_OF_STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
-type WaitResult = Result<UnverifiedCredit, Failure>;
+pub(crate) enum UnverifiedOutcome {
+    Credit(UnverifiedCredit),
+    /// An encoded `ReturnReceipt`.
+    Return(Bytes),
+}
+
+type WaitResult = Result<UnverifiedOutcome, Failure>;
 type ResultSender = oneshot::Sender<WaitResult>;
 
 struct Wait {
@@ -109,10 +116,15 @@ async fn receive_results(
             let failure = error.into_option().map_or_else(missing, Failure::from);
             indexes.into_iter().for_each(|index| send_result(index, Err(failure.clone())));
         }
+        for proto::ReturnedExit { index, receipt } in response.returns {
+            send_result(index.unwrap_or(u32::MAX), Ok(UnverifiedOutcome::Return(receipt)));
+        }
         for group in response.credit_groups {
             let certificate: Result<Arc<_>, _> = SharedCertificate::decode(&group.certificate);
             for (index, inclusion) in group.indexes.into_iter().zip(group.inclusions) {
-                let credit = |certificate| UnverifiedCredit { certificate, inclusion };
+                let credit = |certificate| {
+                    UnverifiedOutcome::Credit(UnverifiedCredit { certificate, inclusion })
+                };
                 send_result(index, certificate.clone().map(credit));
             }
         }

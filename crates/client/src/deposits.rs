@@ -49,7 +49,11 @@ fn find_local_deposit(signed: &SignedOperation) -> Option<LocalDeposit> {
             let (index, amount) = operation.get_issuance();
             (true, recipient, TokenId { issuer: signed.operation.chain, index }, amount)
         }
-        Action::Withdraw { .. } | Action::SetRecords { .. } | Action::SetTokenAuthority { .. } => {
+        Action::Withdraw { .. }
+        | Action::SetRecords { .. }
+        | Action::SetTokenAuthority { .. }
+        | Action::SetWallet { .. }
+        | Action::RequireOpenWallets { .. } => {
             return None;
         }
     };
@@ -80,7 +84,8 @@ impl DepositReader {
         header: &EpochHeader,
     ) -> Result<Vec<SignedOperation>, ApiError> {
         let is_committed = |operations: &[SignedOperation]| {
-            LedgerBatch::new(operations).compute_ledger_hash() == header.ledger_hash
+            LedgerBatch::new(operations, header.timestamp_ms).compute_ledger_hash()
+                == header.ledger_hash
         };
         if is_committed(&[]) {
             return Ok(Vec::new());

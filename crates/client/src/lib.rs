@@ -73,6 +73,7 @@ pub use destinations::DESTINATION_TIMEOUT;
 pub use hub::HubClient;
 pub use messages::aggregator::NetworkStatus;
 pub use messages::chain::{Balances, ClaimProof, GetClaimProof, PolicyHold, ReplicaStatus};
+pub use messages::wallet_records::WalletStates;
 pub use messages::{ApiError, ErrorCode};
 pub use receipts::ProvenItem;
 pub use retry::{FailedAttempt, RetryPolicy};

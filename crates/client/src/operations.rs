@@ -201,8 +201,12 @@ impl Client {
         let TransferStatus::Certified { receipt, outputs } = status else { return Ok(()) };
         self.verify_queried_receipt(server, query, receipt).await?;
         for (exit, output) in receipt.get_exits().iter().zip(outputs) {
-            if let OutputStatus::Settled(credit) = output {
-                self.verify_credit(server, credit, exit).await?;
+            match output {
+                OutputStatus::Settled(credit) => self.verify_credit(server, credit, exit).await?,
+                OutputStatus::Returned(receipt) => {
+                    self.verify_return(server, receipt, exit).await?
+                }
+                OutputStatus::ExitCertified(_) | OutputStatus::ClaimCommitted { .. } => {}
             }
         }
         Ok(())

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use buttonwood_api::field::{check_length, decode_field, parse_amount, parse_text, require_field};
+use buttonwood_api::returns::parse_wallet_state;
 use buttonwood_api::{CLIENT_PROTOCOL_VERSION, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::{Balances, MAX_BATCH_WALLETS, ReplicaStatus};
+use buttonwood_messages::wallet_records::WalletStates;
 use buttonwood_protocol::{
     Address, Amount, Answer, AnswerNonce, Certificate, CertifiedEpoch, ChainGenesis, ChainId,
     Height, RecordKey, TokenId, WalletRecord, Witness,
@@ -111,6 +113,30 @@ impl Client {
             check_match(results.len() == keys.len(), "the number of records")?;
             let records = results.iter().map(|result| result.record.as_option());
             accept_field(records.map(|it| it.map(WalletRecord::try_from).transpose()).collect())
+        });
+        call.await
+    }
+
+    /// Reads the states of up to 1,000 wallets in the latest committed epoch. No proof covers them.
+    pub async fn get_wallet_states(
+        &self,
+        chain: ChainId,
+        wallets: &[Address],
+    ) -> Result<WalletStates, ApiError> {
+        let call = self.caller.call(Some(chain), |server| async move {
+            let request = proto::GetWalletStatesRequest {
+                chain: Some(chain.0),
+                wallets: wallets.iter().map(Address::to_string).collect(),
+            };
+            let response = server.stub.get_wallet_states(request).await?.into_owned();
+            check_match(response.states.len() == wallets.len(), "the number of states")?;
+            let states = response.states.iter().map(|it| parse_wallet_state("states", *it));
+            let is_required =
+                require_field("requires_open_wallets", response.requires_open_wallets);
+            Ok(WalletStates {
+                states: accept_field(states.collect())?,
+                requires_open_wallets: accept_field(is_required)?,
+            })
         });
         call.await
     }

@@ -10,6 +10,7 @@ use buttonwood_protocol::{ClaimReceipt, Exit, OperationReceipt, SignedOperation}
 use futures::future::try_join_all;
 
 use crate::Client;
+use crate::credit_waits::UnverifiedOutcome;
 use crate::failure::{Failure, accept_field, check_match, mark_undecided};
 use crate::operations::encode_operation;
 use crate::retry::{Retry, compute_timeout_ms};
@@ -17,8 +18,9 @@ use crate::server::Server;
 
 impl Client {
     /// Waits until every exit of `receipt` is credited, and returns the receipts in output order.
-    /// It claims nothing itself. At the retry deadline it fails with `NOT_CERTIFIED`. Every error is
-    /// retriable, because the sender is debited. Concurrent waits share calls.
+    /// It claims nothing itself. At the retry deadline it fails with `NOT_CERTIFIED`. The sender is debited,
+    /// so every error is retriable but `TRANSFER_RETURNED`, which has the verified receipt of one output and
+    /// says nothing about the others. Concurrent waits share calls.
     pub async fn wait_for_settlement(
         &self,
         receipt: &OperationReceipt,
@@ -32,9 +34,19 @@ impl Client {
         let limits = retry.get_limits();
         let attempt = |server: Arc<Server>| async move {
             let credit = server.credit_waits.wait_for_credit(*exit, limits.compute_wait_deadline());
-            credit.await?.verify(exit, &self.verifier, &server).await
+            match credit.await? {
+                UnverifiedOutcome::Credit(credit) => {
+                    credit.verify(exit, &self.verifier, &server).await
+                }
+                UnverifiedOutcome::Return(encoded) => {
+                    Err(self.accept_return(&server, &encoded, exit).await?)
+                }
+            }
         };
         retry.repeat_attempts(&attempt).await.map_err(|error| {
+            if error.return_receipt.is_some() {
+                return error;
+            }
             let (position, source) = (exit.position, exit.source);
             let message = format!("position {position} of chain {source}: {}", error.message);
             mark_undecided(ApiError { message, ..error })

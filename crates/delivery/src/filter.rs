@@ -17,6 +17,8 @@ pub struct ExitFilter {
     /// `None` accepts the tokens that the source's registry lists.
     pub accepted_tokens: Option<BTreeSet<TokenId>>,
     pub minimum_amounts: BTreeMap<TokenId, Amount>,
+    /// The destination then returns no exit that the source sends by itself.
+    pub is_source_blocked: bool,
 }
 
 /// A filter's hash, or 0 for the default filter.
@@ -34,12 +36,15 @@ pub(crate) enum FilterRefusal {
 
 impl ExitFilter {
     /// The filter of a blocked source.
-    pub const BLOCKING: Self =
-        Self { accepted_tokens: Some(BTreeSet::new()), minimum_amounts: BTreeMap::new() };
+    pub const BLOCKING: Self = Self {
+        accepted_tokens: Some(BTreeSet::new()),
+        minimum_amounts: BTreeMap::new(),
+        is_source_blocked: true,
+    };
 
     pub fn new(policy: &ClaimPolicy) -> Self {
         let ClaimPolicy { accepted_tokens, minimum_amounts, .. } = policy.clone();
-        Self { accepted_tokens, minimum_amounts }
+        Self { accepted_tokens, minimum_amounts, is_source_blocked: false }
     }
 
     pub fn compute_id(&self) -> FilterId {
@@ -55,6 +60,9 @@ impl ExitFilter {
         payment: &Payment,
         listed_tokens: &BTreeSet<TokenId>,
     ) -> Option<FilterRefusal> {
+        if payment.terms.is_return() {
+            return None;
+        }
         if self.minimum_amounts.get(&payment.token).is_some_and(|least| payment.amount < *least) {
             return Some(FilterRefusal::Policy);
         }

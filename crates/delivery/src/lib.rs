@@ -14,6 +14,7 @@ mod ports;
 mod publisher;
 mod ranges;
 mod relayer_silence;
+mod return_budget;
 mod shared_state;
 mod subscriber;
 pub mod wire;
@@ -30,6 +31,7 @@ use futures::{FutureExt, StreamExt};
 pub use links::MAX_RELAYER_OUTAGE;
 pub use monitor::DeliveryMonitor;
 pub use ports::*;
+pub use return_budget::{MAX_PERIOD_RETURNS, ReturnBudget};
 use tokio::sync::{broadcast, watch};
 
 use crate::links::{Links, Senders};

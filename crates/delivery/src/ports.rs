@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, Gap, Height, Position, Registry};
+use buttonwood_protocol::{
+    Certificate, ChainId, ClaimBundle, ClaimedExit, Gap, Height, Position, Registry,
+};
 
+use crate::ranges::append_range;
 use crate::{ExitLog, FilterId};
 
 /// A certified epoch of the source.
@@ -27,6 +30,8 @@ pub struct DeliveryProgress {
     /// By destination, the first position that is not acknowledged.
     pub unacknowledged: Vec<(ChainId, Position)>,
     pub held: Vec<(ChainId, HeldExits)>,
+    /// Each covers the exits that wait for that destination's budget of returns.
+    pub postponed: Vec<(ChainId, Gap)>,
 }
 
 /// Covers the exits that a destination's filter has refused.
@@ -69,14 +74,31 @@ pub trait ExitHistory: Send + Sync + 'static {
     fn store_progress(&self, progress: DeliveryProgress) -> impl Future<Output = bool> + Send;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DeliveryOutcome {
-    /// Each exit is now in a committed epoch, was claimed before, or is refused by policy.
-    Committed { credited_count: usize },
+    /// Each exit is now in a committed epoch, was claimed before, is refused by policy or is postponed.
+    /// `credited_count` includes the returned ones.
+    Committed { credited_count: usize, postponed: PostponedExits },
     /// The proof is wrong.
     Invalid,
     /// Not processed, for a reason that passes. The bundle has to be delivered again.
     Dropped,
+}
+
+/// The returnable exits of a bundle that the destination can neither credit nor return yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PostponedExits {
+    pub count: usize,
+    /// In ascending order.
+    pub ranges: Vec<Gap>,
+}
+
+impl PostponedExits {
+    /// `exit` follows those that were added before.
+    pub fn add_exit(&mut self, exit: &ClaimedExit) {
+        self.count += 1;
+        append_range(&mut self.ranges, Gap { start: exit.range_start, end: exit.position.next() });
+    }
 }
 
 /// The claim queue and committed state of a destination.

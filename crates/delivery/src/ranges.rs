@@ -17,6 +17,19 @@ pub(crate) fn intersect_ranges(left: Gap, right: Gap) -> Gap {
     Gap { start: left.start.max(right.start), end: left.end.min(right.end) }
 }
 
+/// Returns the shortest range that covers both.
+pub(crate) fn span_ranges(left: Gap, right: Gap) -> Gap {
+    Gap { start: left.start.min(right.start), end: left.end.max(right.end) }
+}
+
+/// Joins `range` to the last of `ranges` if they adjoin, so that a pair without manual exits keeps one.
+pub(crate) fn append_range(ranges: &mut Vec<Gap>, range: Gap) {
+    match ranges.last_mut() {
+        Some(last) if last.end == range.start => last.end = range.end,
+        _ => ranges.push(range),
+    }
+}
+
 impl<T: Copy> RangeMap<T> {
     pub fn len(&self) -> usize {
         self.0.len()

@@ -111,7 +111,7 @@ impl SourceFilters {
         self.filters[0].0 == FilterId::default() && self.blocked_sources.is_empty()
     }
 
-    pub fn is_blocked(&self, source: ChainId) -> bool {
+    fn is_blocked(&self, source: ChainId) -> bool {
         self.blocked_sources.contains(&source)
     }
 
@@ -177,6 +177,12 @@ pub enum PeerMessage {
     Committed(Vec<Gap>),
     /// The bundle of this range was invalid or dropped.
     Rejected(Gap),
+    /// The exits of these ranges wait for a [`Self::ReturnGrant`].
+    Postponed(Vec<Gap>),
+    /// The source has exits that wait for one.
+    ReturnOffer,
+    /// The source may send this many of them.
+    ReturnGrant(u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -193,7 +199,11 @@ pub struct Acknowledgement {
 impl PeerMessage {
     pub fn get_ranges(&self) -> &[Gap] {
         match self {
-            Self::Notice(ranges) | Self::Missing(ranges, _) | Self::Committed(ranges) => ranges,
+            Self::Notice(ranges)
+            | Self::Missing(ranges, _)
+            | Self::Committed(ranges)
+            | Self::Postponed(ranges) => ranges,
+            Self::ReturnOffer | Self::ReturnGrant(_) => &[],
             Self::Acknowledgement(acknowledgement) => &acknowledgement.claimed,
             Self::Rejected(range) => std::slice::from_ref(range),
         }

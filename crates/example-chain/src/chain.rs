@@ -192,6 +192,7 @@ impl Chain {
                 ..EpochInput::default()
             },
         );
+        input.return_expired_claims();
         input.extension.outflow_limits = self.list_outflow_limits(&registry, &input)?;
         // An invalid input must never become durable: the chain could not get past it.
         let (epoch, previous) = self.state.execute(&input, &NoSource)?;
@@ -215,9 +216,9 @@ impl Chain {
         let rules = registry.build_chain_rules(self.first_header.chain, input.registry_version);
         let mut outflows = OutflowTracker::new(self.state.balances.list_outflow_levels(&NoSource)?);
         outflows.set_limits(rules.outflow_limits);
-        let sources = input.claims.iter().flat_map(|claims| &claims.sources);
-        sources.flat_map(|it| &it.exits).for_each(|exit| outflows.add_credit(&exit.payment));
-        let outputs = Vec::from_iter(input.withdrawals.iter().map(|it| it.to_output()));
+        input.iterate_credits().for_each(|exit| outflows.add_credit(&exit.payment));
+        let outputs =
+            Vec::from_iter(input.withdrawals.iter().map(|it| it.to_output(input.timestamp_ms)));
         outflows.check_outputs(&outputs, input.timestamp_ms)?;
         outflows.add_outputs(&outputs);
         Ok(outflows.finish_epoch(input.timestamp_ms))

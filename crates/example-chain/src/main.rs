@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use buttonwood_client::{Client, ClientSettings};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, ClaimBundle, ClaimMode, NetworkId, Payment, SecretKey, TokenId,
-    TransferId, Withdrawal, decode, encode,
+    Address, Amount, ChainId, ClaimBundle, ClaimMode, NetworkId, Payment, PaymentTerms, SecretKey,
+    TokenId, TransferId, Withdrawal, decode, encode,
 };
 use clap::{Parser, Subcommand};
 use hex::FromHex;
@@ -113,6 +113,7 @@ async fn main() -> Result<()> {
                 // No relayer can reach this chain.
                 claim_mode: ClaimMode::Manual,
                 reference: None,
+                terms: PaymentTerms::Final,
             };
             let proof = chain.withdraw(Withdrawal { destination, payment }).await?;
             std::fs::write(&output_file, hex::encode(encode(&proof)) + "\n")

@@ -129,6 +129,9 @@ impl Gateway {
         // A task of its own, so that cancelling the call does not release the permit.
         let hold_task = (permit.item_count > exit_count)
             .then(|| tokio::spawn(hold_permits(permit.clone(), FAILED_PROOF_HOLD_DURATION)));
+        let returnable =
+            bundle.iterate_exits().enumerate().filter(|(_, it)| it.payment.terms.is_returnable());
+        let returnable_exits = BTreeMap::from_iter(returnable);
         let results = self.forward_claim(&permit, bundle).await?;
         if let Some(task) = hold_task {
             task.abort();
@@ -136,11 +139,19 @@ impl Gateway {
         if results.len() != exit_count {
             return Err(refuse_reply(chain));
         }
-        let results = results.into_iter().map(|result| match result {
+        let results = results.into_iter().enumerate().map(|(index, result)| match result {
             Ok(receipt) => proto::ClaimResult {
                 receipt: proto::ClaimReceipt::new(&receipt, detail).into(),
                 ..Default::default()
             },
+            Err(ApiError { return_receipt: Some(receipt), .. })
+                if returnable_exits.get(&index).is_some_and(|exit| receipt.is_for(exit)) =>
+            {
+                proto::ClaimResult {
+                    error: proto::Error::from_return(&receipt).into(),
+                    ..Default::default()
+                }
+            }
             Err(error) => proto::ClaimResult {
                 error: self.describe_error(chain, error).into(),
                 ..Default::default()

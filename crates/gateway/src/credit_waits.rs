@@ -10,7 +10,7 @@ use buttonwood_api::proto;
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::credit_waits::{MAX_CREDIT_WAIT, WaitForCredits, WaitOutcome};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, ClaimReceipt, Exit};
+use buttonwood_protocol::{ChainId, ClaimReceipt, Exit, ReturnReceipt};
 use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -29,8 +29,9 @@ pub(crate) type PendingExits = Vec<(usize, Exit)>;
 #[allow(clippy::large_enum_variant, reason = "a credit is the common case")]
 pub(crate) enum ExitOutcome {
     Credited(ClaimReceipt),
+    Returned(Arc<ReturnReceipt>),
     Held,
-    /// The destination has credited another exit at its position.
+    /// The destination has claimed another exit at its position.
     Replaced,
 }
 
@@ -48,10 +49,14 @@ fn build_failure(indexes: Vec<u32>, error: proto::Error) -> proto::CreditFailure
 }
 
 fn build_response(outcomes: Vec<(usize, ExitOutcome)>) -> proto::WaitForCreditsResponse {
-    let (mut credits, mut replaced_indexes) = (Vec::new(), Vec::new());
+    let (mut credits, mut returns, mut replaced_indexes) = (Vec::new(), Vec::new(), Vec::new());
     for (index, outcome) in outcomes {
         match outcome {
             ExitOutcome::Credited(receipt) => credits.push((index as u32, receipt)),
+            ExitOutcome::Returned(receipt) => returns.push(proto::ReturnedExit {
+                index: Some(index as u32),
+                receipt: encode_field(&receipt),
+            }),
             ExitOutcome::Replaced => replaced_indexes.push(index as u32),
             ExitOutcome::Held => unreachable!("this wait asks for no holds"),
         }
@@ -73,6 +78,7 @@ fn build_response(outcomes: Vec<(usize, ExitOutcome)>) -> proto::WaitForCreditsR
     proto::WaitForCreditsResponse {
         credit_groups: credit_groups.collect(),
         failures: Vec::from_iter(failure),
+        returns,
     }
 }
 
@@ -117,7 +123,8 @@ impl Gateway {
             let (index, exit) = remaining.get_mut(usize::from(call_index))?.take()?;
             let outcome = match outcome {
                 WaitOutcome::Credited(it) if it.exit == exit => ExitOutcome::Credited(it),
-                WaitOutcome::Credited(_) => ExitOutcome::Replaced,
+                WaitOutcome::Returned(it) if it.is_for(&exit) => ExitOutcome::Returned(it),
+                WaitOutcome::Credited(_) | WaitOutcome::Returned(_) => ExitOutcome::Replaced,
                 WaitOutcome::Held => reports_holds.then_some(ExitOutcome::Held)?,
             };
             Some((index, outcome))

@@ -11,7 +11,9 @@ use buttonwood_messages::listing::{
     ListHistory, ListSenders, Order, SearchExitDestinations,
 };
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
-use buttonwood_protocol::{Action, Address, ChainId, ClaimMode, Height, Output, TokenId};
+use buttonwood_protocol::{
+    Action, Address, ChainId, ClaimMode, Height, Output, OutputTerms, TokenId,
+};
 use parking_lot::Mutex;
 
 use crate::access::Scope;
@@ -87,15 +89,22 @@ impl Gateway {
                 amount,
                 claim_mode: ClaimMode::Automatic,
                 reference,
+                terms: OutputTerms::Final,
             }]
         };
         let action = self.call_chain(client, source, 1, call).await?;
         let sets_records = matches!(action, Some(Action::SetRecords { .. }));
+        let sets_wallet_rules =
+            matches!(action, Some(Action::SetWallet { .. } | Action::RequireOpenWallets { .. }));
         let new_authority = action.as_ref().and_then(Action::get_new_authority);
         let (payments, mint) = match action {
-            None | Some(Action::SetRecords { .. } | Action::SetTokenAuthority { .. }) => {
-                (Vec::new(), false)
-            }
+            None
+            | Some(
+                Action::SetRecords { .. }
+                | Action::SetTokenAuthority { .. }
+                | Action::SetWallet { .. }
+                | Action::RequireOpenWallets { .. },
+            ) => (Vec::new(), false),
             Some(Action::Withdraw { outputs }) if outputs.len() > MAX_WITHDRAWAL_OUTPUTS => {
                 return Err(refuse_reply(source));
             }
@@ -115,6 +124,7 @@ impl Gateway {
             payments: payments.iter().map(Into::into).collect(),
             mint,
             sets_records,
+            sets_wallet_rules,
             new_token_authority: new_authority.map(|it| it.to_string()).unwrap_or_default(),
         })
     }

@@ -194,6 +194,7 @@ impl proto::Buttonwood for ApiService {
         get_balances(GetBalancesRequest) -> GetBalancesResponse = get_balances, measure_wallets;
         list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
         get_records(GetRecordsRequest) -> GetRecordsResponse = get_records;
+        get_wallet_states(GetWalletStatesRequest) -> GetWalletStatesResponse = get_wallet_states;
         get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;
         get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;
         read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;

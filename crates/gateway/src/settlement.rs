@@ -20,7 +20,7 @@ use crate::admission::Permit;
 use crate::credit_waits::{ExitOutcome, MIN_REGISTRATION_TIME, group_by_destination};
 use crate::deadlines::Deadlines;
 use crate::gateway::{CallResult, Gateway};
-use crate::status::UNANSWERED_OUTPUT;
+use crate::status::{UNANSWERED_OUTPUT, describe_status};
 
 /// Bounds a response at about 30 MB. Further transfers get a retriable error.
 const MAX_RESPONSE_OUTPUTS: usize = 10_000;
@@ -33,6 +33,7 @@ impl Gateway {
         deadlines: Deadlines,
     ) -> CallResult<proto::WaitForSettlementResponse> {
         check_length("transfers", request.transfers.len(), MAX_REQUEST_WAITS)?;
+        let versions = Vec::from_iter(request.transfers.iter().map(|it| it.protocol_version));
         let queries = request.transfers.into_iter().map(TransferQuery::try_from);
         let queries = queries.collect::<Result<Vec<_>, _>>()?;
         let output_count = &AtomicUsize::new(0);
@@ -59,11 +60,12 @@ impl Gateway {
             }
         }
         let detail = Detail::from_encoded_only(request.encoded_only);
-        let results = statuses.into_iter().map(|status| match status {
-            Ok(status) => proto::SettlementResult {
-                status: proto::GetTransferStatusResponse::new(&status, detail).into(),
-                ..Default::default()
-            },
+        let results = statuses
+            .into_iter()
+            .zip(versions)
+            .map(|(status, version)| describe_status(&status?, version, detail));
+        let results = results.map(|status| match status {
+            Ok(status) => proto::SettlementResult { status: status.into(), ..Default::default() },
             Err(error) => proto::SettlementResult { error: error.into(), ..Default::default() },
         });
         Ok(proto::WaitForSettlementResponse { results: results.collect() })
@@ -173,9 +175,14 @@ impl Gateway {
                 Ok(outcomes) if outcomes.is_empty() => return,
                 Ok(outcomes) => {
                     for (index, outcome) in outcomes {
-                        if let ExitOutcome::Credited(receipt) = outcome {
-                            statuses.push((index, OutputStatus::Settled(receipt)));
-                        }
+                        statuses.push((
+                            index,
+                            match outcome {
+                                ExitOutcome::Credited(receipt) => OutputStatus::Settled(receipt),
+                                ExitOutcome::Returned(receipt) => OutputStatus::Returned(receipt),
+                                ExitOutcome::Held | ExitOutcome::Replaced => continue,
+                            },
+                        ));
                     }
                 }
                 Err(error) if error.code == ErrorCode::Unavailable.get_name() => {

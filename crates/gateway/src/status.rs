@@ -3,16 +3,18 @@
 //! Each read is linearizable, and a failed one fails the call, so a status never moves back. With
 //! `allow_partial`, an output whose read has failed is marked as unanswered instead.
 
-use buttonwood_api::{ClaimWait, OutputStatus, TransferQuery, TransferStatus, proto};
-use buttonwood_messages::chain::{ClientId, GetExitStatus, GetOperation, OperationStatus};
-use buttonwood_protocol::{ChainId, Exit};
+use buttonwood_api::{ClaimWait, Detail, OutputStatus, TransferQuery, TransferStatus, proto};
+use buttonwood_messages::chain::{
+    ClientId, ExitStatus, GetExitStatus, GetOperation, OperationStatus,
+};
+use buttonwood_protocol::{ChainId, Exit, ProtocolVersion};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::Permit;
 use crate::chain_search::CHAIN_TIMEOUT;
-use crate::gateway::{CallResult, Gateway};
+use crate::gateway::{CallResult, Gateway, refuse_reply};
 
 /// An output's future and its claim receipt take about twice the memory of an item.
 const ITEMS_PER_OUTPUT: usize = 2;
@@ -20,13 +22,26 @@ const ITEMS_PER_OUTPUT: usize = 2;
 pub(crate) const UNANSWERED_OUTPUT: OutputStatus =
     OutputStatus::ExitCertified(ClaimWait::UnansweredDestination);
 
+/// `protocol_version` is that of the request. An earlier client would not know a return's stage.
+pub(crate) fn describe_status(
+    status: &TransferStatus,
+    protocol_version: Option<u32>,
+    detail: Detail,
+) -> CallResult<proto::GetTransferStatusResponse> {
+    let knows_returns = protocol_version >= Some(ProtocolVersion::V2.to_number().into());
+    match status.find_return().filter(|_| !knows_returns) {
+        Some(receipt) => Err(proto::Error::from_return(receipt)),
+        None => Ok(proto::GetTransferStatusResponse::new(status, detail)),
+    }
+}
+
 impl Gateway {
     pub async fn get_transfer_status(
         &self,
         client: ClientId,
         request: proto::GetTransferStatusRequest,
     ) -> CallResult<proto::GetTransferStatusResponse> {
-        let allows_partial = request.allow_partial;
+        let (allows_partial, version) = (request.allow_partial, request.protocol_version);
         let mut status = self.get_source_status(client, request.try_into()?).await?;
         if let TransferStatus::Certified { receipt, outputs } = &mut status {
             let is_over_quota = receipt.certificate.inclusion.is_over_quota;
@@ -41,7 +56,7 @@ impl Gateway {
             let reads = exits.iter().map(|exit| (exit.destination, read_output(*exit))).collect();
             *outputs = self.join_destination_reads(client, exits.len(), reads).await?;
         }
-        Ok((&status).into())
+        describe_status(&status, version, Detail::Readable)
     }
 
     /// A certified status has no outputs yet.
@@ -125,6 +140,11 @@ impl Gateway {
             return Ok(OutputStatus::ExitCertified(ClaimWait::ExternalDestination));
         }
         let status = self.call_chain(client, destination, 1, GetExitStatus { exit }).await?;
-        Ok(OutputStatus::new(&exit, is_over_quota, status))
+        match status {
+            ExitStatus::Returned(receipt) if !receipt.is_for(&exit) => {
+                Err(refuse_reply(destination))
+            }
+            status => Ok(OutputStatus::new(&exit, is_over_quota, status)),
+        }
     }
 }

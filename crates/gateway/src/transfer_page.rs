@@ -4,7 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use buttonwood_api::{Detail, proto};
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{EpochTransfers, Exit, Height, measure_encoding, measure_reference};
+use buttonwood_protocol::{
+    EpochTransfers, Exit, Height, PaymentTerms, measure_encoding, measure_reference,
+};
 use buttonwood_runtime::Host;
 use bytes::Bytes;
 use connectrpc::{CodecFormat, ConnectError, Encodable};
@@ -20,6 +22,15 @@ const MAX_MESSAGE_BYTES: usize = 4 << 20;
 const TRANSFER_BYTES: usize = 320;
 /// A certificate is sent encoded and readable, and the latter has its hashes in hexadecimal.
 const CERTIFICATE_EXPANSION: usize = 5;
+
+/// Bounds the readable and the encoded terms of an exit that has some.
+const TERMS_BYTES: usize = 32;
+
+fn estimate_bytes(Exit { payment, .. }: &Exit) -> usize {
+    TRANSFER_BYTES
+        + payment.reference.as_ref().map_or(0, |it| 2 * measure_reference(Some(it)) + 1)
+        + if payment.terms == PaymentTerms::Final { 0 } else { TERMS_BYTES }
+}
 
 /// One message of a poll's result. Its subscribers share each encoding.
 pub(crate) struct SharedPage {
@@ -37,10 +48,10 @@ impl SharedPage {
     pub fn split_epochs(epochs: Vec<EpochTransfers>) -> Vec<Arc<Self>> {
         let (mut pages, mut page, mut page_bytes) = (Vec::new(), Vec::new(), 0);
         for epoch in epochs {
-            let references = epoch.transfers.iter().flat_map(|exit| &exit.payment.reference);
-            let epoch_bytes = TRANSFER_BYTES * epoch.transfers.len()
-                + references.map(|it| 2 * measure_reference(Some(it)) + 1).sum::<usize>()
-                + CERTIFICATE_EXPANSION * measure_encoding(&*epoch.certificate);
+            let returned = epoch.returned_claims.iter().map(|(_, exit)| exit);
+            let epoch_bytes =
+                epoch.transfers.iter().chain(returned).map(estimate_bytes).sum::<usize>()
+                    + CERTIFICATE_EXPANSION * measure_encoding(&*epoch.certificate);
             if page_bytes + epoch_bytes > MAX_MESSAGE_BYTES && !page.is_empty() {
                 pages.push(Self::new(std::mem::take(&mut page)));
                 page_bytes = 0;
@@ -84,7 +95,11 @@ impl PageEncoder {
         page: Arc<SharedPage>,
         next_height: Height,
     ) -> Result<EncodedPage, ApiError> {
-        let item_count: usize = page.epochs.iter().map(|epoch| 1 + epoch.transfers.len()).sum();
+        let item_count: usize = page
+            .epochs
+            .iter()
+            .map(|epoch| 1 + epoch.transfers.len() + epoch.returned_claims.len())
+            .sum();
         let mut reservation = Reservation::new(&self.account);
         reservation.try_add_bytes(item_count * size_of::<Exit>())?;
         let Self { account, detail, format } = self.clone();

@@ -23,7 +23,7 @@ pub struct ProveCredits {
 /// Names the items by their index in the request. One that it leaves out is in a further epoch.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct ProvenItems {
-    /// The items that are in no committed epoch.
+    /// The items that are in no committed epoch, and the exits that are returned.
     pub absent_indexes: Vec<u32>,
     /// Each receipt follows the indexes of its items.
     pub receipts: Vec<(Vec<u32>, BatchReceipt)>,

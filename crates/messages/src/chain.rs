@@ -11,8 +11,8 @@ use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Action, Address, Amount, AnswerSignature, Certificate, CertifiedEpoch, ChainId, ClaimBundle,
     ClaimReceipt, EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId,
-    OperationReceipt, PolicyUpdate, Position, RegistryVersion, SignedOperation, TokenId,
-    TransferId, TransferKind, VersionedPolicy, WalletRecord,
+    OperationReceipt, PolicyUpdate, Position, RegistryVersion, ReturnReceipt, SignedOperation,
+    TokenId, TransferId, TransferKind, VersionedPolicy, WalletRecord,
 };
 use bytes::Bytes;
 
@@ -33,7 +33,7 @@ use crate::recovery::GetStartVersion;
 use crate::reply_limits::read_list;
 use crate::signed_answers::{ConfirmOperation, ConfirmedOutcome, GetSignedBalances};
 use crate::statement::{GetStatement, ListStatementEntries, StatementProgress};
-use crate::wallet_records::{GetRecords, MAX_READ_RECORDS};
+use crate::wallet_records::{GetRecords, GetWalletStates, MAX_READ_RECORDS, WalletStates};
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitPacked`]. A chain executes them in order, in batches.
@@ -122,6 +122,7 @@ define_calls! {
     GetChainRules -> ChainRulesStatus,
     ConfirmOperation -> ConfirmedOutcome,
     GetSignedBalances -> (Balances, AnswerSignature),
+    GetWalletStates -> WalletStates,
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The
@@ -131,7 +132,8 @@ pub struct SubmitOperations {
     pub operations: Vec<SignedOperation>,
 }
 
-/// Answered with one result for each exit. An exit that is already claimed gets its first receipt.
+/// Answered with one result for each exit. An exit that is already claimed gets its first receipt,
+/// and a returned one [`ApiError::from_return`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SubmitClaim {
     pub bundle: ClaimBundle,
@@ -174,6 +176,7 @@ pub enum ExitStatus {
         height: Height,
     },
     Claimed(ClaimReceipt),
+    Returned(Arc<ReturnReceipt>),
 }
 
 /// Why a destination's policy does not claim an exit.
@@ -186,6 +189,9 @@ pub enum PolicyHold {
     /// A manual claim succeeds.
     #[error("the amount is below the destination's minimum for automatic claims of token {0}")]
     BelowMinimum(TokenId),
+    /// Only in a reply to [`GetPolicyHolds`]. It is final.
+    #[error("the destination has returned it")]
+    Returned,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,10 @@
 //! A long poll at a destination for the credits of exits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{ClaimReceipt, Exit};
+use buttonwood_protocol::{ClaimReceipt, Exit, ReturnReceipt};
 
 pub const MAX_WAITED_EXITS: usize = 1_000;
 /// Leaves time to build the receipts within `CALL_TIMEOUT`.
@@ -23,6 +24,7 @@ pub struct WaitForCredits {
 pub enum WaitOutcome {
     /// The credit of the exit's source position. After a recovery, that may be another exit.
     Credited(ClaimReceipt),
+    Returned(Arc<ReturnReceipt>),
     /// The policy does not claim the exit. This is not linearizable, so it is only a reason to read
     /// the exit's status.
     Held,

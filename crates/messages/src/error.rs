@@ -1,12 +1,13 @@
 //! The errors that clients see: a stable code, whether to retry, and a message with the cause.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    CertificateError, ClaimError, LedgerError, OperationError, OutflowError, ParseError,
-    SupplyError,
+    CertificateError, ClaimError, Exit, LedgerError, OperationError, OutflowError, ParseError,
+    ReturnReceipt, SupplyError,
 };
 
 macro_rules! define_error_codes {
@@ -95,6 +96,12 @@ define_error_codes! {
     Unauthenticated = "UNAUTHENTICATED", retriable: false;
     /// The request's API key is not for the chain whose data it asks for.
     AccessDenied = "ACCESS_DENIED", retriable: false;
+    /// The destination has returned the exit to its sender, and will never credit it.
+    TransferReturned = "TRANSFER_RETURNED", retriable: false;
+    /// The token authority has blocked the sender, or the recipient of a local transfer.
+    WalletBlocked = "WALLET_BLOCKED", retriable: false;
+    /// The chain pays only open wallets, and the recipient of a local transfer is not one.
+    WalletNotOpen = "WALLET_NOT_OPEN", retriable: false;
 }
 
 impl fmt::Display for ErrorCode {
@@ -123,6 +130,8 @@ pub struct ApiError {
     /// Set by a server that has refused the call for its own load, so that another may accept it.
     #[borsh(skip)]
     pub is_server_overloaded: bool,
+    /// With [`ErrorCode::TransferReturned`], the proof.
+    pub return_receipt: Option<Arc<ReturnReceipt>>,
 }
 
 /// The retry delay of a refusal whose cause gives no estimate.
@@ -145,7 +154,16 @@ impl ApiError {
             retry_after_ms: if is_refusal { DEFAULT_RETRY_AFTER_MS } else { 0 },
             is_chain_overloaded: false,
             is_server_overloaded: false,
+            return_receipt: None,
         }
+    }
+
+    pub fn from_return(receipt: Arc<ReturnReceipt>) -> Self {
+        let (Exit { source, position, destination, .. }, reason) = (&receipt.exit, receipt.reason);
+        let message = format!(
+            "chain {destination} has returned position {position} of chain {source} to its sender: {reason}"
+        );
+        Self { return_receipt: Some(receipt), ..Self::new(ErrorCode::TransferReturned, message) }
     }
 
     /// For a limit that admits the call again after about `retry_delay`.
@@ -201,6 +219,7 @@ impl From<OperationError> for ApiError {
             OperationError::WrongChain { .. } => ErrorCode::WrongChain,
             OperationError::OutputCount(0)
             | OperationError::UnexpectedGuard
+            | OperationError::ShortLifetime(_)
             | OperationError::InvalidRecordChanges => ErrorCode::InvalidArgument,
             OperationError::OutputCount(_) => ErrorCode::RequestTooLarge,
             OperationError::ZeroAmount => ErrorCode::InvalidAmount,
@@ -220,6 +239,8 @@ impl From<LedgerError> for ApiError {
             LedgerError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
             LedgerError::AmountOverflow(_) => ErrorCode::InvalidAmount,
             LedgerError::NotTokenAuthority(_) => ErrorCode::PermissionDenied,
+            LedgerError::WalletBlocked(_) => ErrorCode::WalletBlocked,
+            LedgerError::WalletNotOpen(_) => ErrorCode::WalletNotOpen,
             LedgerError::RecordMismatch { .. } => ErrorCode::PreconditionFailed,
             LedgerError::Supply(SupplyError::TokenExists(_)) => ErrorCode::TokenExists,
             LedgerError::Supply(SupplyError::UnknownToken(_)) => ErrorCode::UnknownToken,

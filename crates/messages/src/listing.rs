@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Address, Amount, Certificate, ChainId, ClaimMode, Exit, Hash, Height, Position, Reference,
-    TokenId, TokenSupply, TransferId,
+    Address, Amount, Certificate, ChainId, ClaimMode, Exit, Hash, Height, PaymentTerms, Position,
+    Reference, TokenId, TokenSupply, TransferId,
 };
 
 /// The most items in one page.
@@ -69,6 +69,7 @@ pub struct HistoryEntry {
     pub amount: Amount,
     pub transfer_id: TransferId,
     pub reference: Option<Reference>,
+    pub terms: PaymentTerms,
 }
 
 impl HistoryEntry {
@@ -105,7 +106,7 @@ pub struct ListExitPositions {
     pub after: Option<Position>,
 }
 
-/// Asks a destination which of the ascending `positions` of exits to it are unclaimed. The reply's
+/// Asks a destination which of the ascending `positions` of exits to it it has not credited. The reply's
 /// cursor is the last position that was examined.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FilterUnclaimed {

@@ -239,8 +239,8 @@ impl PackedResults {
 mod tests {
     use buttonwood_protocol::testing::{TOKEN, derive_key};
     use buttonwood_protocol::{
-        Action, Address, Amount, ChainId, ClaimMode, NetworkId, Operation, Output, TransferId,
-        encode,
+        Action, Address, Amount, ChainId, ClaimMode, NetworkId, Operation, Output, OutputTerms,
+        TransferId, encode,
     };
 
     use super::*;
@@ -253,6 +253,7 @@ mod tests {
             amount: Amount(1),
             claim_mode: ClaimMode::Manual,
             reference: None,
+            terms: OutputTerms::Final,
         };
         let action = Action::Withdraw { outputs: vec![output; output_count] };
         let (chain, transfer_id) = (ChainId(0), TransferId([0; 16]));

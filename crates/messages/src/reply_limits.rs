@@ -70,6 +70,7 @@ impl ChainRequest {
             | Self::GetStartVersion(_)
             | Self::FindGapStart(_)
             | Self::GetRecords(_)
+            | Self::GetWalletStates(_)
             | Self::GetReplicaStatus(_) => 0,
             _ => MAX_LIST_BYTES,
         };

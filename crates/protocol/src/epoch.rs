@@ -13,11 +13,12 @@ use crate::limits::{
 };
 use crate::nullifier_set::check_range;
 use crate::outflow::TokenFlow;
+use crate::returns::check_returns;
 use crate::{
-    Amount, BalanceTree, ChainId, CheckpointClaims, EpochExtension, EpochHeader, Exit, Hash,
-    Height, NullifierSet, OutflowLevel, Position, ProtocolVersion, PrunedState, RegistryVersion,
-    SupplyError, TokenId, TokenOperation, Withdrawal, hash_epoch_exits, hash_exits,
-    list_claim_runs,
+    Amount, BalanceTree, ChainId, CheckpointClaims, ClaimReturn, EpochExtension, EpochHeader, Exit,
+    Hash, Height, NullifierSet, OutflowLevel, Position, ProtocolVersion, PrunedState,
+    RegistryVersion, SupplyError, TokenId, TokenOperation, Withdrawal, hash_epoch_exits,
+    hash_exits, insert_derived_exits, iterate_credited, list_claim_runs, replace_returned_leaves,
 };
 
 /// All that an epoch adds to its chain.
@@ -42,9 +43,9 @@ impl EpochInput {
     pub fn find_protocol_version(&self) -> ProtocolVersion {
         let sources = self.claims.iter().flat_map(|claims| &claims.sources);
         let mut credits = sources.flat_map(|claims| &claims.exits);
-        let has_reference = self.withdrawals.iter().any(|it| it.payment.reference.is_some())
-            || credits.any(|exit| exit.payment.reference.is_some());
-        match has_reference || !self.extension.is_empty() {
+        let has_flags = self.withdrawals.iter().any(|it| !it.payment.is_plain())
+            || credits.any(|exit| !exit.payment.is_plain());
+        match has_flags || !self.extension.is_empty() {
             true => ProtocolVersion::V2,
             false => ProtocolVersion::V1,
         }
@@ -73,6 +74,16 @@ pub enum EpochError {
     WithdrawalOrder,
     #[error("a withdrawal has its own chain as its destination")]
     WithdrawalToSelf,
+    #[error("a withdrawal has the return flag, which only a derived exit may have")]
+    ForgedReturn,
+    #[error("the returns are not in strictly ascending order of claim_index")]
+    ReturnOrder,
+    #[error("claim {claim_index} is returned, but is absent or not returnable")]
+    NotReturnable { claim_index: u32 },
+    #[error("claim {claim_index} is returned as expired, but has no deadline before timestamp_ms")]
+    NotExpired { claim_index: u32 },
+    #[error("claim {claim_index} is credited after its deadline")]
+    ExpiredCredit { claim_index: u32 },
     #[error("a withdrawal has the amount 0")]
     ZeroWithdrawal,
     #[error("the chain withdraws more of token {0} than it holds")]
@@ -96,8 +107,10 @@ pub struct ExecutedEpoch {
     /// In order of position.
     pub exits: Vec<Exit>,
     pub exit_log: MerkleLog,
-    /// The claimed exits, in the order of `claim_root`.
+    /// The claimed exits, in the order of `claim_root`. Those in `returns` pay nobody: see
+    /// [`Self::iterate_credits`].
     pub credits: Vec<Exit>,
+    pub returns: Vec<ClaimReturn>,
     pub claim_log: MerkleLog,
     /// By level, the perfect subtrees of the exit tree that end with this epoch.
     pub completed_subtrees: Vec<Hash>,
@@ -165,10 +178,15 @@ impl ChainState {
         self.get_maps().into_iter().for_each(MerkleMap::start_recording);
 
         let credits = self.spend_claims(&input.claims, nodes)?;
-        let exits = assign_positions(&previous, &input.withdrawals, &mut self.exit_cursors, nodes)?;
+        let returns = input.extension.returns.clone();
+        check_returns(&credits, &returns, input.timestamp_ms)?;
+        let withdrawals = insert_derived_exits(&input.withdrawals, &credits, &returns);
+        let exits = assign_positions(&previous, &withdrawals, &mut self.exit_cursors, nodes)?;
         let outflow_levels = self.update_balances(&credits, input, nodes)?;
 
-        let (exit_log, claim_log) = (build_exit_log(&exits), build_log(&credits));
+        let mut claim_leaves = hash_exits(&credits);
+        replace_returned_leaves((0, &credits), &returns, &mut claim_leaves);
+        let (exit_log, claim_log) = (build_exit_log(&exits), MerkleLog::new(claim_leaves));
         let (first_position, exit_count) = (previous.get_next_position(), exits.len() as u32);
         let epoch_exit_root = exit_log.get_root();
         let completed_subtrees =
@@ -201,6 +219,7 @@ impl ChainState {
                 exits,
                 exit_log,
                 credits,
+                returns,
                 claim_log,
                 completed_subtrees,
                 outflow_levels,
@@ -237,10 +256,13 @@ impl ChainState {
         nodes: &impl NodeSource,
     ) -> Result<Vec<(TokenId, OutflowLevel)>, EpochError> {
         let mut flows = HashMap::<TokenId, Flow>::default();
-        for Exit { payment, .. } in credits {
+        for (_, Exit { payment, .. }) in iterate_credited(credits, &input.extension.returns) {
             flows.entry(payment.token).or_default().add_credit(payment.token, payment.amount)?;
         }
         for Withdrawal { payment, .. } in &input.withdrawals {
+            if payment.terms.is_return() {
+                return Err(EpochError::ForgedReturn);
+            }
             let debit = &mut flows.entry(payment.token).or_default().debit;
             *debit =
                 debit.checked_add(payment.amount).ok_or(EpochError::Overdraft(payment.token))?;
@@ -313,7 +335,7 @@ fn check_input(previous: &EpochHeader, input: &EpochInput) -> Result<Height, Epo
         ("checkpoints", input.claims.len(), MAX_EPOCH_CHECKPOINTS),
         ("claims", count_claims(&input.claims), MAX_EPOCH_CLAIMS),
         ("token operations", input.token_operations.len(), MAX_EPOCH_TOKEN_OPERATIONS),
-        ("withdrawals", input.withdrawals.len(), MAX_EPOCH_EXITS),
+        ("withdrawals", input.withdrawals.len() + input.extension.returns.len(), MAX_EPOCH_EXITS),
         ("outflow limits", input.extension.outflow_limits.len(), MAX_OUTFLOW_LIMITS),
     ] {
         if count > limit {

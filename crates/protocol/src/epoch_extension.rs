@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::read_list;
-use crate::limits::MAX_OUTFLOW_LIMITS;
-use crate::{Address, OutflowLimit, TokenId};
+use crate::limits::{MAX_EPOCH_CLAIMS, MAX_OUTFLOW_LIMITS};
+use crate::{Address, ClaimReturn, OutflowLimit, TokenId};
 
 /// It repeats what the epoch needs of the registry, so executing, replaying or regenerating an epoch
 /// needs none. A checker compares the two.
@@ -16,6 +16,9 @@ pub struct EpochExtension {
     /// The token authority from the start of this epoch, if the registry has replaced it since the
     /// previous header's version.
     pub new_authority: Option<Address>,
+    /// The claims that the epoch returns instead of crediting them.
+    #[borsh(deserialize_with = "read_list::<MAX_EPOCH_CLAIMS, _, _>")]
+    pub returns: Vec<ClaimReturn>,
 }
 
 impl EpochExtension {

@@ -20,6 +20,8 @@ pub const MAX_UNSTORED_EPOCHS: u64 = 64;
 pub const MAX_WITHDRAWAL_OUTPUTS: usize = 1_000;
 /// Of the text of a reference.
 pub const MAX_REFERENCE_BYTES: usize = 64;
+/// The shortest time from an output's debit to its deadline. It covers the lag of two chains' timestamps.
+pub const MIN_LIFETIME_SECONDS: u32 = 120;
 pub const MAX_RECORD_VALUE_BYTES: usize = 128;
 /// The most records that one operation sets.
 pub const MAX_RECORD_CHANGES: usize = 4;

@@ -3,15 +3,15 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use buttonwood_merkle::log::{
     PartialLog, ProvenLog, compute_root, compute_root_from_proof, merge_proofs,
 };
 
 use crate::ledger::{hash_ledger, hash_operation_leaf};
 use crate::{
-    Certificate, CertificateError, ChainId, CheckpointCache, ClaimBundle, EpochHeader, Exit, Hash,
-    Height, Registry, SignedOperation, Withdrawal, hash_exits,
+    Certificate, CertificateError, ChainId, CheckpointCache, ClaimBundle, ClaimReturn, EpochHeader,
+    Exit, Hash, Height, Registry, SignedOperation, Withdrawal, hash_exits, iterate_credited,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,14 +155,17 @@ impl OperationReceipt {
         self.certificate.header.chain == operation.chain
             && match &self.inclusion {
                 OperationInclusion::Exits { exits, .. } => {
-                    let sender = signed.compute_sender();
+                    let (sender, timestamp_ms) =
+                        (signed.compute_sender(), self.certificate.header.timestamp_ms);
                     let outputs = operation.get_outputs().iter();
-                    outputs.map(|output| output.to_withdrawal(sender, operation.transfer_id)).eq(
-                        exits.iter().map(|&Exit { destination, payment, .. }| Withdrawal {
+                    outputs
+                        .map(|output| {
+                            output.to_withdrawal(sender, operation.transfer_id, timestamp_ms)
+                        })
+                        .eq(exits.iter().map(|&Exit { destination, payment, .. }| Withdrawal {
                             destination,
                             payment,
-                        }),
-                    )
+                        }))
                 }
                 OperationInclusion::Ledger { content_hash, .. } => {
                     operation.get_outputs().is_empty()
@@ -221,15 +224,78 @@ pub enum TransferKind {
 }
 
 /// All exits, or all credits, of one certified epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochTransfers {
     pub certificate: Arc<Certificate>,
     pub transfers: Vec<Exit>,
     /// The size of the epoch's witness. Informational: no proof covers it.
     pub witness_bytes: u32,
+    /// Beside credits, the other leaves of `claim_root`. They pay nobody on this chain.
+    pub returned_claims: Vec<(ClaimReturn, Exit)>,
+}
+
+/// The bit of an encoded `witness_bytes` that announces a nonempty `returned_claims` after it.
+const RETURNED_CLAIMS_BIT: u32 = 1 << 31;
+
+impl BorshSerialize for EpochTransfers {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.certificate, &self.transfers).serialize(writer)?;
+        match self.returned_claims.is_empty() {
+            true => self.witness_bytes.serialize(writer),
+            false => {
+                (self.witness_bytes | RETURNED_CLAIMS_BIT, &self.returned_claims).serialize(writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for EpochTransfers {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (certificate, transfers, size): (_, _, u32) = <_>::deserialize_reader(reader)?;
+        let mut returned_claims = Vec::new();
+        if size & RETURNED_CLAIMS_BIT != 0 {
+            returned_claims = Vec::deserialize_reader(reader)?;
+            if returned_claims.is_empty() {
+                let message = "witness_bytes announces returned claims, but their list is empty";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        let witness_bytes = size & !RETURNED_CLAIMS_BIT;
+        Ok(Self { certificate, transfers, witness_bytes, returned_claims })
+    }
 }
 
 impl EpochTransfers {
+    /// `items` are the epoch's exits, or its claims, of which it has returned `returns`.
+    pub fn new(
+        certificate: Arc<Certificate>,
+        (mut items, returns): (Vec<Exit>, &[ClaimReturn]),
+        witness_bytes: u32,
+    ) -> Self {
+        let returned_claims =
+            Vec::from_iter(returns.iter().map(|it| (*it, items[it.claim_index as usize])));
+        if !returns.is_empty() {
+            items = iterate_credited(items, returns).map(|(_, exit)| exit).collect();
+        }
+        Self { certificate, transfers: items, witness_bytes, returned_claims }
+    }
+
+    /// Returns `None` unless the indexes of the returned claims ascend strictly within the log.
+    fn list_leaves(&self) -> Option<Vec<Hash>> {
+        let transfer_leaves = hash_exits(&self.transfers);
+        if self.returned_claims.is_empty() {
+            return Some(transfer_leaves);
+        }
+        let (mut leaves, mut remaining) = (Vec::new(), &transfer_leaves[..]);
+        for (ClaimReturn { claim_index, reason }, exit) in &self.returned_claims {
+            let credit_count = (*claim_index as usize).checked_sub(leaves.len())?;
+            leaves.extend_from_slice(remaining.split_off(..credit_count)?);
+            leaves.push(exit.compute_returned_leaf_hash(*reason));
+        }
+        leaves.extend_from_slice(remaining);
+        Some(leaves)
+    }
+
     /// Checks that `transfers` is the complete list of its `kind` in a certified epoch.
     pub fn verify(
         &self,
@@ -241,7 +307,7 @@ impl EpochTransfers {
             TransferKind::Exits => self.certificate.header.epoch_exit_root,
             TransferKind::Credits => self.certificate.header.claim_root,
         };
-        let leaves = hash_exits(&self.transfers);
-        verify_inclusion(compute_root(&leaves) == expected_root, &self.certificate, registry, cache)
+        let is_complete = self.list_leaves().is_some_and(|it| compute_root(&it) == expected_root);
+        verify_inclusion(is_complete, &self.certificate, registry, cache)
     }
 }

@@ -25,6 +25,7 @@ pub fn build_withdrawal(destination: u32, amount: u128) -> Withdrawal {
         transfer_id: TransferId([3; 16]),
         claim_mode: ClaimMode::Automatic,
         reference: None,
+        terms: PaymentTerms::Final,
     };
     Withdrawal { destination: ChainId(destination), payment }
 }

@@ -41,11 +41,12 @@ pub struct RecordGuard {
     pub run_id: RecordRunId,
 }
 
-/// Returns whether `changes` are 1 to [`MAX_RECORD_CHANGES`], of distinct keys and of bounded values.
+/// Returns whether `changes` are 1 to [`MAX_RECORD_CHANGES`], of distinct unreserved keys and of bounded values.
 pub(crate) fn are_changes_valid(changes: &[RecordChange]) -> bool {
     let is_valid = |(index, change): (usize, &RecordChange)| {
         let mut records = change.expected.iter().chain([&change.record]);
         records.all(|record| record.value.len() <= MAX_RECORD_VALUE_BYTES)
+            && !change.key.is_reserved()
             && changes[..index].iter().all(|earlier| earlier.key != change.key)
     };
     (1..=MAX_RECORD_CHANGES).contains(&changes.len()) && changes.iter().enumerate().all(is_valid)

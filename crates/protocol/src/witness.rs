@@ -1,5 +1,7 @@
 //! The witness of an epoch, and [`verify_witness`], which stands in for a zero-knowledge proof.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use buttonwood_merkle::map::{MerkleMap, NoSource, NodeSource, PrunedMap};
 
@@ -77,7 +79,7 @@ pub enum WitnessError {
     #[error("witness version {found} is not the version {expected} that its contents have")]
     UnsupportedVersion { found: u8, expected: u8 },
     #[error(
-        "a withdrawal has a reference, but registry version {version} does not upgrade chain {chain}"
+        "a withdrawal has a reference or is returnable, but registry version {version} does not upgrade chain {chain}"
     )]
     NotUpgraded { chain: ChainId, version: RegistryVersion },
     #[error("the witness omits or alters the outflow limit that the registry sets for token {0}")]
@@ -193,8 +195,8 @@ impl Witness {
         if self.version == ProtocolVersion::V1.to_number() {
             return Ok(());
         }
-        let referenced = self.input.withdrawals.iter().filter(|it| it.payment.reference.is_some());
-        let mut chains = referenced.flat_map(|it| [self.previous.header.chain, it.destination]);
+        let flagged = self.input.withdrawals.iter().filter(|it| !it.payment.is_plain());
+        let mut chains = flagged.flat_map(|it| [self.previous.header.chain, it.destination]);
         let chain = chains.find(|chain| !registry.is_chain_upgraded_at(*chain, version));
         chain.map_or(Ok(()), |chain| Err(WitnessError::NotUpgraded { chain, version }))
     }
@@ -269,6 +271,11 @@ pub fn verify_witness_cached(
     witness.verify_chains(registry)?;
     witness.verify_rules(registry)?;
     let epoch = witness.execute()?;
-    witness.verify_claims(epoch.claim_log.get_leaves(), registry, cache)?;
+    // A returned claim's leaf is not the one that its source has certified.
+    let mut exit_leaves = Cow::Borrowed(epoch.claim_log.get_leaves());
+    for index in epoch.returns.iter().map(|it| it.claim_index as usize) {
+        exit_leaves.to_mut()[index] = epoch.credits[index].compute_leaf_hash();
+    }
+    witness.verify_claims(&exit_leaves, registry, cache)?;
     Ok(epoch)
 }

@@ -1,8 +1,8 @@
 //! The batch forms of the protocol's hashes against their single forms.
 
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimMode, Exit, NetworkId, Operation, Output, Position,
-    SecretKey, SignedOperation, TokenId, TransferId, build_wallet_checks, hash_exits,
+    Action, Address, Amount, ChainId, ClaimMode, Exit, NetworkId, Operation, Output, OutputTerms,
+    Position, SecretKey, SignedOperation, TokenId, TransferId, build_wallet_checks, hash_exits,
     hash_operations,
 };
 
@@ -12,8 +12,15 @@ const NETWORK: NetworkId = NetworkId([7; 32]);
 fn build_operation(index: u8) -> SignedOperation {
     let (recipient, amount) = (Address([index; 20]), Amount(index.into()));
     let (token, claim_mode) = (TokenId { issuer: ChainId(0), index: 1 }, ClaimMode::Automatic);
-    let output =
-        Output { destination: ChainId(1), recipient, token, amount, claim_mode, reference: None };
+    let output = Output {
+        destination: ChainId(1),
+        recipient,
+        token,
+        amount,
+        claim_mode,
+        reference: None,
+        terms: OutputTerms::Final,
+    };
     let action = match index % 7 {
         0 => Action::Transfer { recipient, token, amount },
         1 => Action::Withdraw { outputs: vec![output; 3] },
@@ -54,7 +61,7 @@ fn a_batch_of_exits_has_their_leaf_hashes() {
     let exits = Vec::from_iter((0..60).filter_map(|index| {
         let signed = build_operation(index);
         let output = signed.operation.get_outputs().first()?;
-        let withdrawal = output.to_withdrawal(signed.compute_sender(), TransferId([index; 16]));
+        let withdrawal = output.to_withdrawal(signed.compute_sender(), TransferId([index; 16]), 0);
         let (position, destination) = (Position(index.into()), withdrawal.destination);
         let payment = withdrawal.payment;
         Some(Exit { source: ChainId(0), position, range_start: position, destination, payment })

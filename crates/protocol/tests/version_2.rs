@@ -40,7 +40,7 @@ fn a_reference_follows_the_flags_and_only_text_decodes() {
         &[0, 1, b'x'],
     ];
     invalid.iter().for_each(|ending| assert!(decode_ending(ending).is_err(), "{ending:?}"));
-    for flags in (0..=u8::MAX).filter(|flags| flags & !5 != 0) {
+    for flags in (0..=u8::MAX).filter(|flags| flags & !13 != 0) {
         assert!(decode_ending(&[flags]).is_err() && decode_ending(&[flags, 1, b'x']).is_err());
     }
     assert_eq!("x".repeat(257).parse::<Reference>(), Err(ReferenceError::Length(257)));
@@ -197,6 +197,42 @@ fn records_change_all_or_none_and_guards_compare_the_senders_run_id() {
 }
 
 #[test]
+fn only_the_authority_sets_wallet_states_and_they_refuse_payments() {
+    use LedgerError::{NotTokenAuthority, WalletBlocked, WalletNotOpen};
+    let [authority, payer, payee] = [1, 2, 3].map(|byte| Address([byte; 20]));
+    let mut ledger =
+        Ledger { chain: ChainId(0), token_authority: authority, state: TestState::default() };
+    ledger.state.set_balance(payer, TOKEN, Amount(10));
+    let set_state = |wallet, state| Action::SetWallet { wallet, state };
+    let transfer = Action::new_transfer(payee, TOKEN, Amount(1), None);
+    let withdrawal = Action::Withdraw { outputs: vec![build_withdrawal(1, 1).to_output(0)] };
+    let require_open = Action::RequireOpenWallets { is_required: true };
+    for (sender, action, expected) in [
+        (payer, &set_state(payee, WalletState::Blocked), Some(NotTokenAuthority(payer))),
+        (payer, &require_open, Some(NotTokenAuthority(payer))),
+        (payer, &transfer, None),
+        (authority, &require_open, None),
+        (payer, &transfer, Some(WalletNotOpen(payee))),
+        (payer, &withdrawal, None),
+        (authority, &set_state(payee, WalletState::Open), None),
+        (payer, &transfer, None),
+        (authority, &set_state(payee, WalletState::Blocked), None),
+        (payer, &transfer, Some(WalletBlocked(payee))),
+        (payee, &withdrawal, Some(WalletBlocked(payee))),
+        (payee, &transfer, Some(WalletBlocked(payee))),
+        (authority, &set_state(payee, WalletState::Unopened), None),
+        (payee, &withdrawal, None),
+    ] {
+        let operation = Operation { action: action.clone(), ..build_record_operation(&[]) };
+        assert_eq!(ledger.apply_operation(sender, &operation, 0).err(), expected, "{action:?}");
+    }
+    let mut forgery = build_record_operation(&[(0, None, 1)]);
+    let Action::SetRecords { changes, .. } = &mut forgery.action else { unreachable!() };
+    changes[0].key = WALLET_STATE_KEY;
+    assert_eq!(forgery.validate(ChainId(0), 1), Err(OperationError::InvalidRecordChanges));
+}
+
+#[test]
 fn invalid_record_changes_and_guards_are_refused() {
     let validate = |operation: Operation| operation.validate(ChainId(0), 1).err();
     let five_changes = [0, 1, 2, 3, 4].map(|key| (key, None, 1));
@@ -223,7 +259,7 @@ fn the_signature_and_the_ledger_hash_cover_a_guard_and_the_content_hash_does_not
     let network = NetworkId([7; 32]);
     let signed = build_guarded_transfer(1, 7).sign(network, &derive_key("wallet", 0));
     let hash_ledger = |signed: &SignedOperation| {
-        LedgerBatch::new(std::slice::from_ref(signed)).compute_ledger_hash()
+        LedgerBatch::new(std::slice::from_ref(signed), 0).compute_ledger_hash()
     };
     assert!(signed.build_check(network).is_valid());
     assert_eq!(decode(&encode(&signed)).as_ref(), Ok(&signed));
@@ -244,7 +280,7 @@ fn operations_match_the_test_vectors() {
     for vector in vectors {
         let signed = decode::<SignedOperation>(&hex::decode(vector[1]).unwrap()).unwrap();
         assert!(signed.build_check(NetworkId([7; 32])).is_valid(), "{}", vector[0]);
-        let ledger_hash = LedgerBatch::new(std::slice::from_ref(&signed)).compute_ledger_hash();
+        let ledger_hash = LedgerBatch::new(std::slice::from_ref(&signed), 0).compute_ledger_hash();
         let actual = [&encode(&signed)[..], &signed.compute_content_hash(), &ledger_hash];
         assert_eq!(actual.map(hex::encode), vector[1..], "{}", vector[0]);
     }

@@ -2,7 +2,7 @@
 
 use buttonwood_protocol::{
     Address, Amount, Certificate, ChainId, ClaimBundle, ClaimMode, Exit, ExitSummary, Payment,
-    Position, TokenId, TransferId, hash_checkpoint_leaf,
+    PaymentTerms, Position, TokenId, TransferId, hash_checkpoint_leaf,
 };
 
 /// The one link between an exit and the aggregator's signature that a forged proof breaks.
@@ -28,6 +28,7 @@ pub(crate) fn build_payment(token: TokenId, amount: Amount) -> Payment {
         transfer_id,
         claim_mode,
         reference: None,
+        terms: PaymentTerms::Final,
     }
 }
 

@@ -16,9 +16,9 @@ use buttonwood_messages::{ApiError, Call as ServiceCall, ErrorCode};
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Address, ChainId, ClaimBundle, ClaimReceipt, GroupId, Operation, OperationReceipt,
-    PublicKey, RegistryChange, RegistryUpdate, RegistryVersion, SignedNodeRecord, SignedOperation,
-    TransferId,
+    Action, Address, ChainId, ClaimBundle, ClaimReceipt, GroupId, NetworkId, Operation,
+    OperationReceipt, PublicKey, RegistryChange, RegistryUpdate, RegistryVersion, SignedNodeRecord,
+    SignedOperation, TransferId,
 };
 use buttonwood_runtime::Backoff;
 use buttonwood_transport::testing::list_replicas;
@@ -106,6 +106,10 @@ impl Client {
     /// Returns a seeded number below `bound`.
     pub(crate) fn draw_below(&self, bound: u64) -> u64 {
         self.endpoint.get_host().get_random_u64() % bound
+    }
+
+    pub fn get_network_id(&self) -> NetworkId {
+        self.network.id
     }
 
     pub fn get_wallet(&self, index: usize) -> Address {

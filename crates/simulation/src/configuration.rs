@@ -30,6 +30,8 @@ pub struct Configuration {
     pub protocol_version: ProtocolVersion,
     /// Whether the workload sends withdrawals that fill whole epochs.
     pub has_bursts: bool,
+    /// Whether it sends returnable outputs, and opens and blocks wallets.
+    pub has_returns: bool,
     /// Whether the nodes share hosts whose supervisors follow a controller. Otherwise each has its own.
     pub has_controller: bool,
     /// Whether the network is recovered from a backup before the other faults. Not with `has_controller`.
@@ -69,6 +71,7 @@ impl Configuration {
             first_position: Position(0),
             protocol_version: ProtocolVersion::V2,
             has_bursts: false,
+            has_returns: false,
             has_controller: false,
             has_recovery: false,
             has_object_store: false,
@@ -145,6 +148,7 @@ impl Configuration {
             first_position: Position(choose(random, &[0, 0, u64::from(u32::MAX) - 20])),
             protocol_version: if seed % 11 < 4 { ProtocolVersion::V1 } else { ProtocolVersion::V2 },
             has_bursts,
+            has_returns: false,
             has_controller: false,
             has_recovery: false,
             has_object_store: false,

@@ -56,6 +56,7 @@ fn record_outputs(status: TransferStatus, implied_calls: &mut ImpliedCalls) -> O
             OutputStatus::ExitCertified(_) => ExitStatus::Unclaimed { hold: None },
             OutputStatus::ClaimCommitted { height } => ExitStatus::Committed { height },
             OutputStatus::Settled(receipt) => ExitStatus::Claimed(receipt),
+            OutputStatus::Returned(receipt) => ExitStatus::Returned(receipt),
         };
         let (request, reply) = (GetExitStatus { exit }.into(), ChainReply::GetExitStatus(status));
         implied_calls.push((exit.destination, request, reply));
@@ -180,6 +181,9 @@ impl Client {
         };
         let response: proto::ClaimResponse = self.post_request("Claim", request).await?;
         let results = response.results.into_iter().map(|result| match result.error.into_option() {
+            Some(error) if !error.return_receipt.is_empty() => {
+                Err(ApiError::from_return(decode_field("return_receipt", &error.return_receipt)?))
+            }
             Some(error) => Err(error.into()),
             None => decode_field("receipt", &result.receipt.encoded),
         });

@@ -42,6 +42,9 @@ struct Arguments {
     /// Upgrades, rolls back and finalizes during the faults. The last chain stays behind.
     #[arg(long, conflicts_with_all = ["placement", "archive"])]
     upgrade: bool,
+    /// Sends returnable outputs, and opens and blocks wallets.
+    #[arg(long)]
+    returns: bool,
 }
 
 fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
@@ -50,6 +53,7 @@ fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
         has_controller: arguments.placement,
         has_recovery: arguments.recovery,
         has_upgrade: arguments.upgrade,
+        has_returns: arguments.returns,
         ..Configuration::draw(seed)
     };
     let configuration =

@@ -90,5 +90,7 @@ fn count_outcome(outcome: &Outcome, counters: &mut Counters) {
         counters.add_count("run: epochs", 1);
         counters.add_count("run: operations", epoch.record.operations.len() as u64);
         counters.add_count("run: credits", epoch.certificate.header.claim_count.into());
+        counters
+            .add_count("run: returns", epoch.record.witness.input.extension.returns.len() as u64);
     }
 }

@@ -1,4 +1,4 @@
-//! The end of a run: requires that every exit is credited and that the replicas agree, and exports
+//! The end of a run: requires that every exit is credited or returned, and that the replicas agree, and exports
 //! the final state.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::checks::{find_exit_epoch, list_credits, list_exits};
+use crate::checks::{find_exit_epoch, list_claims, list_exits};
 use crate::{Client, Cluster, Outcome, Target};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -100,8 +100,8 @@ async fn credit_exits(client: Client) -> Epochs {
         extend_epochs(&client, &mut epochs).await;
         let exits = epochs.iter().flat_map(|epochs| list_exits(epochs));
         let mut open = BTreeMap::from_iter(exits.map(|exit| ((exit.source, exit.position), exit)));
-        for credit in epochs.iter().flatten().flat_map(list_credits) {
-            open.remove(&(credit.source, credit.position));
+        for (exit, _) in epochs.iter().flatten().flat_map(list_claims) {
+            open.remove(&(exit.source, exit.position));
         }
         if open.is_empty() {
             return epochs;

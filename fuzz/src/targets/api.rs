@@ -79,7 +79,8 @@ define_decoders! {
         SubscribeResponse, WaitForSettlementRequest, WaitForSettlementResponse,
         WaitForCreditsRequest, WaitForCreditsResponse, GetRecordsRequest, GetRecordsResponse,
         GetChainRulesRequest, GetChainRulesResponse, ConfirmOperationRequest,
-        ConfirmOperationResponse
+        ConfirmOperationResponse,
+        GetWalletStatesRequest, GetWalletStatesResponse
 }
 
 impl ApiMessage for proto::SubmitBatchRequest {

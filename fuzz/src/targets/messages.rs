@@ -48,7 +48,7 @@ fn run_client_request(input: &[u8]) -> bool {
     let Some(ClientRequest { request, .. }) = decode_canonical(input) else { return false };
     if let ChainRequest::SubmitOperations(mut batch) = request {
         batch.operations.retain(|signed| signed.operation.validate(ChainId(0), 3).is_ok());
-        LedgerBatch::new(&batch.operations).compute_ledger_hash();
+        LedgerBatch::new(&batch.operations, 0).compute_ledger_hash();
     }
     true
 }

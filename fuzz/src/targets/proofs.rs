@@ -43,7 +43,7 @@ pub fn run_consistent_witness(input: &[u8]) -> bool {
 /// Returns `Some` for a valid proof, and checks that such a proof proves only true things.
 type ReceiptCheck = fn(&[u8]) -> Option<()>;
 
-const RECEIPT_CHECKS: [ReceiptCheck; 5] = [
+const RECEIPT_CHECKS: [ReceiptCheck; 6] = [
     |input| {
         let bundle: ClaimBundle = decode_canonical(input)?;
         let verified = bundle.verify(&FIXTURE.registry, &FIXTURE.cache).ok()?;
@@ -73,12 +73,15 @@ const RECEIPT_CHECKS: [ReceiptCheck; 5] = [
         proto::ClaimReceipt::new(&receipt, Detail::Readable);
         receipt.verify(&FIXTURE.registry, &FIXTURE.cache).ok()?;
         check_exit_exists(receipt.exit);
+        assert!(!is_exit_returned(&receipt.exit), "a credit of the returned {:?}", receipt.exit);
         Some(())
     },
     |input| {
         let (kind, epoch): (TransferKind, EpochTransfers) = decode_canonical(input)?;
         proto::EpochTransfers::new(&epoch, Detail::Readable);
         epoch.verify(kind, &FIXTURE.registry, &FIXTURE.cache).ok()?;
+        assert!(!epoch.transfers.iter().any(is_exit_returned));
+        assert!(epoch.returned_claims.iter().all(|(_, exit)| is_exit_returned(exit)));
         epoch.transfers.into_iter().for_each(check_exit_exists);
         Some(())
     },
@@ -87,7 +90,17 @@ const RECEIPT_CHECKS: [ReceiptCheck; 5] = [
         proof.includes_epoch(&source).then_some(())?;
         proof.certificate.verify(&FIXTURE.registry, &FIXTURE.cache).ok()
     },
+    |input| {
+        let receipt: ReturnReceipt = decode_canonical(input)?;
+        receipt.verify(&FIXTURE.registry, &FIXTURE.cache).ok()?;
+        assert!(is_exit_returned(&receipt.exit), "a forged return of {:?}", receipt.exit);
+        Some(())
+    },
 ];
+
+fn is_exit_returned(exit: &Exit) -> bool {
+    FIXTURE.list_return_receipts().iter().any(|receipt| receipt.exit == *exit)
+}
 
 fn check_exit_exists(exit: Exit) {
     let mut epochs = FIXTURE.iterate_executions();
@@ -97,7 +110,7 @@ fn check_exit_exists(exit: Exit) {
 
 pub fn list_receipts() -> Vec<Vec<u8>> {
     let transfers = FIXTURE.iterate_executions().map(|(epoch, certificate)| {
-        let epoch = EpochTransfers { certificate, transfers: epoch.credits, witness_bytes: 1 };
+        let epoch = EpochTransfers::new(certificate, (epoch.credits, &epoch.returns), 1);
         encode(&(TransferKind::Credits, epoch))
     });
     let (first, second) = (&FIXTURE.epochs[0].certificate, &FIXTURE.epochs[1].certificate);
@@ -108,6 +121,7 @@ pub fn list_receipts() -> Vec<Vec<u8>> {
         Vec::from_iter(FIXTURE.list_claim_receipts().iter().map(encode)),
         Vec::from_iter(transfers),
         vec![encode(&(proof, second.header.compute_summary()))],
+        Vec::from_iter(FIXTURE.list_return_receipts().iter().map(encode)),
     ];
     (0..).zip(seeds).flat_map(|(selector, seeds)| prefix_inputs(selector, seeds)).collect()
 }

@@ -19,8 +19,10 @@ pub fn list_entries() -> Vec<Vec<u8>> {
 pub fn run_entry(input: &[u8]) -> bool {
     let Ok(entry) = RowEntry::open(input) else { return false };
     let Ok(decoded) = entry.decode_rows() else { return false };
-    let (actual, expected) =
-        (decoded.items.batch, LedgerBatch::new(&entry.items.list_operations()));
+    let (actual, expected) = (
+        decoded.items.batch,
+        LedgerBatch::new(&entry.items.list_operations(), entry.items.header.timestamp_ms),
+    );
     assert_eq!(actual.compute_ledger_hash(), expected.compute_ledger_hash());
     assert_eq!(actual.withdrawals, expected.withdrawals);
     assert_eq!(actual.exit_indexes, expected.exit_indexes);

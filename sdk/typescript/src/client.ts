@@ -17,6 +17,7 @@ import {
   ButtonwoodError,
   checkProof,
   classifyAttemptError,
+  createReturnedError,
   readErrorMessage,
   requireSdkError,
   throwAsRetriable,
@@ -29,10 +30,13 @@ import {
   type ClaimReceipt,
   type EpochTransfers,
   type OperationReceipt,
+  type ReturnReceipt,
   type TransferKind,
   verifyClaimReceipt,
   verifyCreditOfExit,
   verifyOperationReceipt,
+  verifyReturnOfExit,
+  verifyReturnReceipt,
 } from "./protocol/receipts.js";
 import { Registry } from "./protocol/registry.js";
 import {
@@ -44,7 +48,9 @@ import {
   exitCoder,
   type RecordGuard,
   type SignedOperation,
+  WALLET_STATES,
   type WalletRecord,
+  type WalletState,
 } from "./protocol/schema.js";
 import {
   checkBigint,
@@ -110,6 +116,13 @@ export interface ChainRules {
   tokenAuthority: string;
   /** By token id. `available` is what the chain could withdraw at the header's timestamp. */
   outflowLimits: Map<string, { capacity: bigint; refillPerSecond: bigint; available: bigint }>;
+}
+
+export interface WalletStates {
+  /** In request order. */
+  states: WalletState[];
+  /** If true, an unopened wallet receives neither local transfers nor returnable exits. */
+  requiresOpenWallets: boolean;
 }
 
 export class Client {
@@ -380,6 +393,23 @@ export class Client {
     }, options);
   }
 
+  /** Reads the states of up to 1,000 wallets in the latest committed epoch. No proof covers them. */
+  getWalletStates(chain: number, wallets: string[], options?: CallOptions): Promise<WalletStates> {
+    const request = { chain, wallets: [...wallets] };
+    return this.#caller.call(async (service, signal) => {
+      const response = await service.getWalletStates(request, { signal });
+      const { requiresOpenWallets } = response;
+      const states = response.states.map((state) => WALLET_STATES[state - 1]);
+      checkProof(
+        requiresOpenWallets !== undefined &&
+          states.length === request.wallets.length &&
+          states.every((state) => state !== undefined),
+        "expected requiresOpenWallets and one known state for each wallet",
+      );
+      return { states, requiresOpenWallets };
+    }, options);
+  }
+
   async getTransferStatus(query: TransferQuery, options?: CallOptions): Promise<TransferStatus> {
     const request = normalizeQuery(query);
     return this.#callVerified(
@@ -417,7 +447,8 @@ export class Client {
   /**
    * Waits until every exit of `receipt` is credited, and returns the credits in output order. It
    * claims nothing itself. At the timeout it fails with `NOT_CERTIFIED` and what the transfer awaits.
-   * Every error is `retriable`, because the sender is debited. Concurrent waits share requests.
+   * The sender is debited, so every error is `retriable` but `TRANSFER_RETURNED`, which has the receipt
+   * of one output and says nothing about the others. Concurrent waits share requests.
    */
   async waitForSettlement(
     { exits }: OperationReceipt,
@@ -427,7 +458,7 @@ export class Client {
     if (!firstExit) return [];
     const encodedExits = exits.map((exit) => exitCoder.encode(exit));
     let explanation: Promise<string> | undefined;
-    return this.#callVerified(
+    const outcomes = await this.#callVerified(
       async (service, signal, attemptMs) => {
         const queue = this.#creditQueues.get(service) ?? new CreditQueue(service);
         this.#creditQueues.set(service, queue);
@@ -442,25 +473,39 @@ export class Client {
           throw new ButtonwoodError(error.code, await explanation, { retriable: true });
         }
       },
-      (registry, receipts) =>
-        encodedExits.map((exit, index) => verifyCreditOfExit(registry, receipts[index], exit)),
+      (registry, unverified) =>
+        encodedExits.map((exit, index) => {
+          const outcome = unverified[index];
+          return outcome?.isReturned
+            ? verifyReturnOfExit(registry, outcome.encoded, exitCoder.decode(exit))
+            : verifyCreditOfExit(registry, outcome?.encoded, exit);
+        }),
       { signal: options?.signal, isLongPoll: true },
     ).catch(throwAsRetriable);
+    return outcomes.map(requireCredit);
   }
 
-  /** Credits an exit on its destination. It needs no key, and a repeat gets the first receipt. */
+  /**
+   * Credits an exit on its destination. It needs no key, and a repeat gets the first receipt. Throws
+   * `TRANSFER_RETURNED` if the destination returns the exit, or has returned it.
+   */
   async claimExit({ source, position }: ExitId, options?: CallOptions): Promise<ClaimReceipt> {
     checkBigint("position", position);
-    return this.#callVerified(
+    const outcome = await this.#callVerified(
       async (service, signal) => {
         const { proof } = await service.getClaimProof({ source, position }, { signal });
         const { results } = await service.claim({ proof, encodedOnly: true }, { signal });
-        if (results[0]?.error) throw readErrorMessage(results[0].error);
-        return results[0]?.receipt;
+        const { error, receipt } = results[0] ?? {};
+        if (error?.returnReceipt.length === 0) throw readErrorMessage(error);
+        return { encoded: error ? error.returnReceipt : receipt?.encoded, isReturned: !!error };
       },
-      (registry, receipt) => verifyCreditOf(registry, { source, position }, receipt?.encoded),
+      (registry, { encoded, isReturned }) => {
+        const verify = isReturned ? verifyReturnReceipt : verifyClaimReceipt;
+        return verifyReceiptOf(registry, { source, position }, encoded, verify);
+      },
       options,
     );
+    return requireCredit(outcome);
   }
 
   /** Returns the receipt if the exit is credited on `destination`. */
@@ -473,7 +518,8 @@ export class Client {
       (service, signal) => service.isClaimed({ source, position, destination }, { signal }),
       (registry, { claimed, receipt }) => {
         if (claimed === false) return undefined;
-        const credit = verifyCreditOf(registry, { source, position }, receipt?.encoded);
+        const encoded = receipt?.encoded;
+        const credit = verifyReceiptOf(registry, { source, position }, encoded, verifyClaimReceipt);
         checkProof(credit.exit.destination === destination, `the credit is not on ${destination}`);
         return credit;
       },
@@ -640,8 +686,9 @@ function normalizeQuery({
   sender,
   transferId,
   validUntilMs,
-}: TransferQuery): TransferQuery {
+}: TransferQuery): TransferQuery & { protocolVersion: number } {
   return {
+    protocolVersion: PROTOCOL_VERSION,
     source,
     validUntilMs,
     sender: normalizeAddress(sender),
@@ -656,7 +703,10 @@ function computeWaitMs(attemptMs: number): number {
 /** Says what the transfer of `exit` waits for, as far as the server tells. */
 async function explainWait(service: Service, exit: Exit, signal: AbortSignal): Promise<string> {
   const { sender, transferId } = exit.payment;
-  const request = { source: exit.source, sender, transferId, allowPartial: true };
+  const request = {
+    ...normalizeQuery({ source: exit.source, sender, transferId }),
+    allowPartial: true,
+  };
   const status = await service
     .getTransferStatus(request, { signal, timeoutMs: STATUS_TIMEOUT_MS })
     .catch(() => undefined);
@@ -678,13 +728,19 @@ function predatesRotation(
   }
 }
 
-function verifyCreditOf(
+function requireCredit(outcome: ClaimReceipt | ReturnReceipt): ClaimReceipt {
+  if ("reason" in outcome) throw createReturnedError(outcome);
+  return outcome;
+}
+
+function verifyReceiptOf(
   registry: Registry,
   { source, position }: ExitId,
   encoded: Uint8Array | undefined,
+  verify: typeof verifyClaimReceipt,
 ): ClaimReceipt {
   checkProof(encoded !== undefined, "the claim receipt is missing");
-  const receipt = verifyClaimReceipt(registry, encoded);
+  const receipt = verify(registry, encoded);
   checkProof(
     receipt.exit.source === source && receipt.exit.position === position,
     `the claim receipt is not for position ${position} of chain ${source}`,

@@ -10,11 +10,17 @@ const MAX_SMALL_REQUESTS = 3;
 /** At that limit, a request this old is aborted, and its waits join the next. So none blocks a later one. */
 const MAX_BLOCKING_MS = 250;
 
+export interface UnverifiedOutcome {
+  isReturned: boolean;
+  /** A return receipt if `isReturned`, and otherwise a claim receipt. */
+  encoded: Uint8Array;
+}
+
 interface Wait {
   exit: Uint8Array;
   deadlineMs: number;
   signal: AbortSignal;
-  resolve: (encodedReceipt: Uint8Array) => void;
+  resolve: (outcome: UnverifiedOutcome) => void;
   reject: (error: unknown) => void;
 }
 
@@ -41,14 +47,14 @@ export class CreditQueue {
   }
 
   /**
-   * Returns the unverified claim receipt of each encoded exit. It fails with `NOT_CERTIFIED` after
+   * Returns the outcome of each encoded exit. It fails with `NOT_CERTIFIED` after
    * `timeoutMs`, or after the shorter one of a wait in the same request.
    */
   waitForCredits(
     exits: Uint8Array[],
     timeoutMs: number,
     signal: AbortSignal,
-  ): Promise<Uint8Array>[] {
+  ): Promise<UnverifiedOutcome>[] {
     const deadlineMs = performance.now() + timeoutMs;
     signal.addEventListener("abort", this.#scheduleSweep);
     this.#scheduleFlush();
@@ -122,8 +128,12 @@ export class CreditQueue {
       for await (const response of this.#service.waitForCredits({ exits, timeoutMs }, { signal })) {
         for (const { certificate, indexes, inclusions } of response.creditGroups) {
           for (const [groupIndex, inclusion] of inclusions.entries()) {
-            takeWait(indexes[groupIndex] ?? -1)?.resolve(concatBytes(certificate, inclusion));
+            const encoded = concatBytes(certificate, inclusion);
+            takeWait(indexes[groupIndex] ?? -1)?.resolve({ isReturned: false, encoded });
           }
+        }
+        for (const { index = -1, receipt } of response.returns) {
+          takeWait(index)?.resolve({ isReturned: true, encoded: receipt.slice() });
         }
         for (const { indexes, error } of response.failures) {
           if (!error) continue;

@@ -1,15 +1,21 @@
 // The SDK's one error class, and conversions to it.
 
 import { ConnectError } from "@connectrpc/connect";
-import { type Error as ErrorMessage, ErrorSchema } from "./generated/buttonwood/v1/types_pb.js";
+import {
+  type Error as ErrorMessage,
+  ErrorSchema,
+  ReturnReason,
+} from "./generated/buttonwood/v1/types_pb.js";
+import type { ReturnReceipt } from "./protocol/receipts.js";
 
 /** Bounds how long a server, which may lie, can make a client wait. */
 const MAX_RETRY_AFTER_MS = 5000;
 
-interface RetryOptions {
+interface Details {
   retriable?: boolean;
   retryAfterMs?: number;
   serverOverloaded?: boolean;
+  returnReceipt?: ReturnReceipt;
 }
 
 export class ButtonwoodError extends Error {
@@ -24,15 +30,25 @@ export class ButtonwoodError extends Error {
   readonly serverOverloaded: boolean;
   /** The message without the code. */
   readonly reason: string;
+  /** With `TRANSFER_RETURNED`, the verified proof that the exit is never credited. */
+  readonly returnReceipt: ReturnReceipt | undefined;
 
-  constructor(code: string, reason: string, options: ErrorOptions & RetryOptions = {}) {
+  constructor(code: string, reason: string, options: ErrorOptions & Details = {}) {
     super(`${code}: ${reason}`, options);
     this.code = code;
     this.reason = reason;
     this.retriable = options.retriable ?? false;
     this.retryAfterMs = Math.min(options.retryAfterMs ?? 0, MAX_RETRY_AFTER_MS);
     this.serverOverloaded = options.serverOverloaded ?? false;
+    this.returnReceipt = options.returnReceipt;
   }
+}
+
+export function createReturnedError(returnReceipt: ReturnReceipt): ButtonwoodError {
+  const { exit, reason } = returnReceipt;
+  const subject = `position ${exit.position} of chain ${exit.source}`;
+  const message = `chain ${exit.destination} has returned ${subject}: ${ReturnReason[reason]}`;
+  return new ButtonwoodError("TRANSFER_RETURNED", message, { returnReceipt });
 }
 
 export function describeError(error: unknown): string {
@@ -64,6 +80,11 @@ export function checkProof(isValid: boolean, reason: string): asserts isValid {
 /** An error is final only if the server says so. */
 export function readErrorMessage(error: ErrorMessage): ButtonwoodError {
   const { code, message, retryAfterMs, serverOverloaded } = error;
+  // A sender may pay again after this code, so only a verified receipt yields it.
+  if (code === "TRANSFER_RETURNED") {
+    const reason = `the server reports a return without a proof: ${message}`;
+    return new ButtonwoodError("INVALID_RESPONSE", reason, { retriable: true });
+  }
   const retriable = error.retriable !== false;
   return new ButtonwoodError(code, message, { retriable, retryAfterMs, serverOverloaded });
 }

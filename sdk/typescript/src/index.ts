@@ -9,6 +9,7 @@ export {
   type ClientOptions,
   type ExitId,
   type SignOptions,
+  type WalletStates,
 } from "./client.js";
 export { ButtonwoodError } from "./error.js";
 export type {
@@ -22,14 +23,16 @@ export type {
   UnclaimedQuery,
   UnclaimedTransfer,
 } from "./listings.js";
-export { EntryKind, Order, Stage, WaitingFor, WalletRole } from "./proto.js";
+export { EntryKind, Order, ReturnReason, Stage, WaitingFor, WalletRole } from "./proto.js";
 export {
   type ClaimReceipt,
   type EpochTransfers,
   type OperationReceipt,
+  type ReturnReceipt,
   type TransferKind,
   verifyClaimReceipt,
   verifyOperationReceipt,
+  verifyReturnReceipt,
 } from "./protocol/receipts.js";
 export { Registry } from "./protocol/registry.js";
 export type {
@@ -42,9 +45,11 @@ export type {
   Output,
   Payment,
   RecordGuard,
+  ReturnedClaim,
   SignedOperation,
   TokenListing,
   WalletRecord,
+  WalletState,
 } from "./protocol/schema.js";
 export { type ClaimMode, normalizeAddress } from "./protocol/values.js";
 export type { Statement, StatementBalance, StatementLine, StatementQuery } from "./statement.js";

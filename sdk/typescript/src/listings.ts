@@ -5,7 +5,7 @@ import { readAmount } from "./amount.js";
 import type { Caller, CallOptions, Service } from "./caller.js";
 import { ButtonwoodError, checkProof, createUnavailableError } from "./error.js";
 import * as proto from "./proto.js";
-import type { OptionalReference } from "./protocol/reference.js";
+import type { OptionalReference } from "./protocol/payment-flags.js";
 
 export type HistoryQuery = MessageInitShape<typeof proto.ListHistoryRequestSchema>;
 export type BalanceQuery = MessageInitShape<typeof proto.ListBalancesRequestSchema>;
@@ -30,6 +30,8 @@ export interface UnclaimedTransfer extends OptionalReference {
   token: string;
   amount: bigint;
   transferId: string;
+  /** Present if the exit is returnable or a return. */
+  terms?: proto.PaymentTerms;
   waitingFor: proto.WaitingFor;
 }
 
@@ -130,7 +132,8 @@ export function createUnclaimedFetcher(query: UnclaimedQuery): FetchPage<Unclaim
       );
       const payment = { sender, recipient, token, amount: readAmount(exit.amount), transferId };
       const reference = exit.reference ? { reference: exit.reference } : {};
-      return { source, position, destination, ...payment, ...reference, waitingFor };
+      const terms = exit.terms && { terms: exit.terms };
+      return { source, position, destination, ...payment, ...reference, ...terms, waitingFor };
     });
     return { ...response, items };
   };

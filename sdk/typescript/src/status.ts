@@ -7,8 +7,10 @@ import { hashExit } from "./protocol/hashes.js";
 import {
   type ClaimReceipt,
   type OperationReceipt,
+  type ReturnReceipt,
   verifyClaimReceipt,
   verifyOperationInclusion,
+  verifyReturnOfExit,
 } from "./protocol/receipts.js";
 import type { Registry } from "./protocol/registry.js";
 
@@ -25,10 +27,12 @@ export interface OutputStatus {
   waitingFor: WaitingFor;
   /** Present exactly at `Stage.SETTLED`. */
   receipt: ClaimReceipt | undefined;
+  /** Present exactly at `Stage.RETURNED`. */
+  returnReceipt?: ReturnReceipt;
 }
 
 export interface TransferStatus {
-  /** That of the least advanced output. */
+  /** That of the least advanced output, or `RETURNED` once all are final and any is returned. */
   stage: Stage;
   waitingFor: WaitingFor;
   /**
@@ -57,19 +61,29 @@ export function verifyTransferStatus(
     isQueried && receipt.certificate.header.chain === query.source,
     `the receipt is not for transferId ${query.transferId} on chain ${query.source}`,
   );
+  checkProof(stage <= Stage.RETURNED, `stage ${stage} is unknown`);
+  const minOutputStage = stage === Stage.RETURNED ? Stage.SETTLED : stage;
   const outputs = receipt.exits.map((exit, index): OutputStatus => {
     const output = response.outputs[index];
     checkProof(
-      output !== undefined && output.stage >= stage,
+      output !== undefined && output.stage >= minOutputStage && output.stage <= Stage.RETURNED,
       `output ${index} is missing or behind stage ${Stage[stage]}`,
     );
     const status = { stage: output.stage, waitingFor: output.waitingFor, receipt: undefined };
     if (output.stage < Stage.SETTLED) return status;
+    if (output.stage === Stage.RETURNED) {
+      return { ...status, returnReceipt: verifyReturnOfExit(registry, output.returnReceipt, exit) };
+    }
     checkProof(output.receipt !== undefined, `settled output ${index} lacks its receipt`);
     const credit = verifyClaimReceipt(registry, output.receipt.encoded);
     const reason = `the claim receipt of output ${index} is for another exit`;
     checkProof(equalBytes(hashExit(credit.exit), hashExit(exit)), reason);
     return { ...status, receipt: credit };
   });
+  const hasReturn = outputs.some(({ returnReceipt }) => returnReceipt !== undefined);
+  checkProof(
+    stage < Stage.SETTLED || hasReturn === (stage === Stage.RETURNED),
+    `the outputs contradict stage ${Stage[stage]}`,
+  );
   return { stage, waitingFor, receipt, outputs };
 }

@@ -21,7 +21,7 @@ import {
   type EpochHeader,
   type SignedOperation,
 } from "./protocol/schema.js";
-import type { OptionalReference } from "./protocol/reference.js";
+import type { OptionalReference, PaymentTerms } from "./protocol/payment-flags.js";
 import { checkBigint, decodeValue, parseHex, PROTOCOL_VERSION } from "./protocol/values.js";
 import type { Verifier } from "./verifier.js";
 
@@ -53,7 +53,15 @@ export type Deposit = {
 
 type DepositOrigin =
   | { kind: "genesis" }
-  | { kind: "credit"; sender: string; transferId: string; source: number; position: bigint }
+  | {
+      kind: "credit";
+      sender: string;
+      transferId: string;
+      source: number;
+      position: bigint;
+      /** Present if it gives the recipient's own payment back. Then `sender` is the zero address. */
+      returnOf?: PaymentTerms["returnOf"];
+    }
   | { kind: "transfer" | "issue"; sender: string; transferId: string };
 
 /** All deposits of one epoch, in execution order. Height 0 is the chain's genesis. */
@@ -244,9 +252,10 @@ export class EpochReader {
           operationLists = await this.#readOperations(headers.slice(index, endIndex), options);
         }
         const credits = transfers.map(({ source, position, payment }) => {
-          const { sender, recipient, token, amount, transferId, reference } = payment;
+          const { sender, recipient, token, amount, transferId, reference, returnOf } = payment;
           const origin = { kind: "credit", sender, transferId, source, position } as const;
-          return { ...origin, recipient, token, amount, ...(reference && { reference }) };
+          const optionalFields = { ...(reference && { reference }), ...(returnOf && { returnOf }) };
+          return { ...origin, recipient, token, amount, ...optionalFields };
         });
         const localDeposits = (operationLists.shift() ?? []).flatMap(listLocalDeposits);
         const epoch = numberDeposits(chain, certificate.header.height, [

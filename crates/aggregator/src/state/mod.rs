@@ -13,7 +13,7 @@ mod recovery;
 mod tables;
 mod view;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use buttonwood_merkle::log::MerkleLog;
@@ -207,7 +207,8 @@ impl AggregatorState {
                 entry.record_equivocation(conflicting);
             }
         }
-        let headers_log = self.certify_headers(proposal.headers, sequence, time_ms);
+        let headers_log =
+            self.certify_headers((proposal.headers, &proposal.return_counts), sequence, time_ms);
         // After the headers, which are checked against the latest checkpoint's time.
         for (signed_sequence, signature) in proposal.signatures {
             self.archive_checkpoint(store, signed_sequence, signature, proposal.is_serial);
@@ -252,12 +253,12 @@ impl AggregatorState {
     /// Certifies those of `headers` that extend their chain, and returns their log.
     fn certify_headers(
         &mut self,
-        headers: Vec<SignedHeader>,
+        (headers, return_counts): (Vec<SignedHeader>, &BTreeMap<u32, u32>),
         sequence: u64,
         time_ms: u64,
     ) -> MerkleLog {
         let (mut accepted, mut leaves) = (Vec::new(), Vec::new());
-        for signed in headers {
+        for (index, signed) in (0..).zip(headers) {
             let header = &signed.header;
             let Ok(entry) = self.get_chain(header.chain) else { continue };
             if self.check_successor(&entry.header, &entry.header_hash, header).is_err() {
@@ -265,7 +266,9 @@ impl AggregatorState {
             }
             let header_hash = header.compute_hash();
             let entry = self.get_chain_mut(header.chain).expect("the chain was found above");
-            let is_over_quota = !entry.quota.take_exits(header.exit_count, time_ms);
+            let return_count = return_counts.get(&index).copied().unwrap_or(0);
+            let withdrawal_count = header.exit_count.saturating_sub(return_count);
+            let is_over_quota = !entry.quota.take_exits(withdrawal_count, time_ms);
             (entry.header, entry.header_hash) = (header.clone(), header_hash);
             entry.certified_at_ms = time_ms;
             let (exits, claims) = (header.exit_count.into(), header.claim_count.into());

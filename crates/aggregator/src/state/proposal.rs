@@ -1,5 +1,7 @@
 //! The Raft entry that becomes one checkpoint.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     RegistryEntry, RegistryVersion, Signature, SignedHeader, decode, encode,
@@ -7,6 +9,8 @@ use buttonwood_protocol::{
 
 /// The first byte of a [`Proposal`] in the log. That of a [`SerialProposal`] is 0 or 1.
 const COMMAND_TAG: u8 = 3;
+/// Likewise of one that is followed by its `return_counts`.
+const RETURNS_COMMAND_TAG: u8 = 4;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
@@ -21,6 +25,9 @@ pub struct Proposal {
     /// Headers that differ from the certified one at their height.
     pub equivocations: Vec<SignedHeader>,
     pub headers: Vec<SignedHeader>,
+    /// By index in `headers`, each nonzero number of exits that are returns, which take no quota.
+    #[borsh(skip)]
+    pub return_counts: BTreeMap<u32, u32>,
     /// Applied after the headers.
     pub registry_entry: Option<RegistryEntry>,
     /// Whether this was a [`SerialProposal`], which another replica may have applied with that release.
@@ -41,7 +48,10 @@ struct SerialProposal {
 
 impl Proposal {
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(COMMAND_TAG, self))
+        match self.return_counts.is_empty() {
+            true => encode(&(COMMAND_TAG, self)),
+            false => encode(&(RETURNS_COMMAND_TAG, self, &self.return_counts)),
+        }
     }
 
     /// Decodes the committed `command`, which is applied under `registry_version`.
@@ -53,12 +63,16 @@ impl Proposal {
             time_ms: serial.time_ms,
             equivocations: serial.equivocations,
             headers: serial.headers,
+            return_counts: BTreeMap::new(),
             registry_entry: serial.registry_entry,
             is_serial: true,
         };
-        let proposal = match command.strip_prefix(&[COMMAND_TAG]) {
-            Some(proposal) => decode(proposal),
-            None => decode(command).map(convert),
+        let proposal = match command {
+            [COMMAND_TAG, proposal @ ..] => decode(proposal),
+            [RETURNS_COMMAND_TAG, proposal @ ..] => {
+                decode(proposal).map(|(proposal, return_counts)| Self { return_counts, ..proposal })
+            }
+            _ => decode(command).map(convert),
         };
         proposal.expect("a committed command of no other kind is a checkpoint proposal")
     }

@@ -32,6 +32,7 @@ pub fn build_withdrawal(destination: u32, token: TokenId, amount: u128) -> Actio
             amount,
             claim_mode,
             reference: None,
+            terms: OutputTerms::Final,
         }],
     }
 }
@@ -61,7 +62,7 @@ impl Network {
             }
             .sign(self.inner.registry.get_network(), &derive_key("wallet", 0))
         }));
-        let batch = LedgerBatch::new(&operations);
+        let batch = LedgerBatch::new(&operations, 0);
         let input = EpochInput {
             ledger_hash: batch.compute_ledger_hash(),
             token_operations: batch.token_operations,

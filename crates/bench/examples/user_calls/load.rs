@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use buttonwood_client::{Client, Wallet};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimMode, Operation, Output, SignedOperation, TransferId,
+    Action, Address, Amount, ChainId, ClaimMode, Operation, Output, OutputTerms, SignedOperation,
+    TransferId,
 };
 use futures::future::try_join_all;
 
@@ -89,6 +90,7 @@ impl Load {
             amount: Amount(1),
             claim_mode: if is_manual { ClaimMode::Manual } else { ClaimMode::Automatic },
             reference: None,
+            terms: OutputTerms::Final,
         };
         let (transfer_id, action) =
             (TransferId(rand::random()), Action::Withdraw { outputs: vec![output] });

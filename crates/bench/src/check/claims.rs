@@ -52,6 +52,8 @@ fn match_credit_with_exit(facts: &Facts, credit: &Credit) -> Result<(), String> 
     let is_source_honest = facts.is_honest(credit.source);
     let (index, range_start) = match &credit.exit {
         ObservedExit::Matched { transfer, range_start, .. } => (*transfer as usize, *range_start),
+        // `check_returns` matches it.
+        ObservedExit::Unmatched { exit, .. } if exit.payment.terms.is_return() => return Ok(()),
         ObservedExit::Unmatched { exit, .. } => {
             let is_allowed = !is_source_honest && exit.destination == credit.destination;
             return if is_allowed { Ok(()) } else { Err(format!("no client sent {exit:?}")) };

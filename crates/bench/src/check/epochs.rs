@@ -81,6 +81,10 @@ fn check_exit_counts(facts: &Facts, violations: &mut Violations) {
             *receipt_counts.entry((transfer.source, exit.height)).or_default() += 1;
         }
     }
+    for it in facts.returns.iter().filter(|it| it.is_in_stream) {
+        *receipt_counts.entry((it.receipt.header.chain, it.receipt.header.height)).or_default() +=
+            1;
+    }
     for (chain, chain_facts) in facts.iterate_chains().filter(|(_, chain)| !chain.is_dishonest) {
         for epoch in &chain_facts.epochs {
             let (height, exit_count) = (epoch.header.height, epoch.exit_count);

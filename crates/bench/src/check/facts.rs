@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{Amount, ChainId, Height, Position, TokenId};
 
-use crate::history::{Epoch, FaultRecord, HistoryItem, ObservedExit, ReadType, Setup};
+use crate::history::{Epoch, FaultRecord, HistoryItem, ObservedExit, ReadType, Receipt, Setup};
 use crate::trace::{AccountIndex, TokenIndex, Transfer, TransferIndex, build_token_id};
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub struct Facts {
     pub progress: Vec<TransferProgress>,
     /// One for each credited position, in order of source and position.
     pub credits: Vec<Credit>,
+    /// Every observation of a returned exit.
+    pub returns: Vec<Return>,
     pub rejections: Vec<Read<(TransferIndex, ErrorCode)>>,
     /// Of the transfers that expire during the run.
     pub expiry_times_us: BTreeMap<TransferIndex, u64>,
@@ -93,6 +95,11 @@ pub struct Credit {
     pub height: Height,
     pub exit: ObservedExit,
     pub seen_us: u64,
+    pub is_in_stream: bool,
+}
+
+pub struct Return {
+    pub receipt: Receipt,
     pub is_in_stream: bool,
 }
 

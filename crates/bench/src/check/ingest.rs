@@ -13,8 +13,8 @@ use rayon::slice::ParallelSliceMut;
 use super::coverage::ReadCounts;
 use super::epochs::check_latest_height;
 use super::facts::{
-    BalanceRead, ChainFacts, Credit, Execution, Facts, Headers, HistoryPage, Read, SeenHeader,
-    TransferProgress,
+    BalanceRead, ChainFacts, Credit, Execution, Facts, Headers, HistoryPage, Read, Return,
+    SeenHeader, TransferProgress,
 };
 use super::{Verdict, Violations, add_violation};
 use crate::history::{
@@ -92,6 +92,13 @@ impl Ingest {
             Event::Call(call) => self.apply_call(call)?,
             Event::Epoch { received_us, epoch, credits } => {
                 self.apply_epoch(received_us, epoch, credits)?;
+            }
+            Event::Returned { receipt, is_in_stream } => {
+                self.get_chain(receipt.header.chain)?;
+                if let ObservedExit::Matched { transfer, .. } = receipt.exit {
+                    self.get_progress(transfer)?;
+                }
+                self.facts.returns.push(Return { receipt, is_in_stream });
             }
             Event::Fault(fault) => {
                 if let FaultImpact::Chain(chain) = fault.impact {
@@ -276,6 +283,8 @@ impl Ingest {
                 self.facts.rejections.push(attach_answer(call, (*transfer, code)));
             }
             Request::Claim { is_valid: false, .. } => {}
+            // The SDK has verified its receipt, which has an event of its own.
+            Request::Claim { .. } if code == ErrorCode::TransferReturned => {}
             _ if is_allowed || !self.facts.is_honest(call.chain) => {}
             _ => {
                 let request = format!("{request:?}");

@@ -8,6 +8,7 @@ mod facts;
 mod histories;
 mod ingest;
 mod liveness;
+mod returns;
 #[cfg(test)]
 mod tests;
 mod withdrawals;
@@ -31,6 +32,7 @@ const MAX_GENERATOR_BACKLOG_US: u64 = 5_000_000;
 #[strum(serialize_all = "snake_case")]
 pub enum Check {
     SingleCredit,
+    SingleOutcome,
     DurableClaim,
     CertifiedExit,
     SingleExecution,
@@ -113,6 +115,7 @@ impl Verdict {
     fn new(facts: Facts, mut violations: Violations) -> Self {
         let checks: [fn(&Facts, &mut Violations); _] = [
             claims::check_claims,
+            returns::check_returns,
             withdrawals::check_withdrawals,
             epochs::check_epochs,
             balances::check_balances,

@@ -21,6 +21,7 @@ mod processes;
 mod proxy;
 mod recovery;
 mod replacement;
+mod returns;
 mod rogue;
 mod selection;
 mod sick_nodes;
@@ -180,6 +181,9 @@ impl Injection<'_> {
             SendExpiringTransfers { validity_ms } => {
                 self.send_expiring_transfers(validity_ms).await
             }
+            SendReturnableTransfers { transfer_count } => {
+                self.send_returnable_transfers(transfer_count).await
+            }
             CrashBesideDeadReplica { role } => self.crash_beside_dead_replicas(role).await,
             StallDisk { role } => self.stall_disks(role).await,
             IsolateLeader { peers } => {
@@ -265,6 +269,7 @@ fn get_impact(fault: &Fault) -> FaultImpact {
             | BlockLog
             | MeasureWindow
             | SendExpiringTransfers { .. }
+            | SendReturnableTransfers { .. }
             | PrefillExitTree { .. }
             | PrefillClaimHistory { .. },
             _,

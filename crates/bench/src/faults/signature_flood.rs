@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use buttonwood_client::{ErrorCode, RetryPolicy, generate_transfer_id};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimMode, Operation, Output, SignedOperation,
+    Action, Address, Amount, ChainId, ClaimMode, Operation, Output, OutputTerms, SignedOperation,
 };
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
@@ -38,6 +38,7 @@ impl Injection<'_> {
             amount: Amount(1),
             claim_mode: ClaimMode::Automatic,
             reference: None,
+            terms: OutputTerms::Final,
         };
         Ok(Operation {
             chain,

@@ -31,6 +31,7 @@ pub fn check_faults(trace: &Trace, cluster: ClusterType, is_sharded: bool) -> an
                 | ReplayAcknowledgedClaims { .. }
                 | PrefillClaimHistory { .. }
                 | SendExpiringTransfers { .. }
+                | SendReturnableTransfers { .. }
         );
         let needs_no_process = fault.action.is_dishonest()
             || fault.action.is_flood()
@@ -49,6 +50,7 @@ pub fn check_faults(trace: &Trace, cluster: ClusterType, is_sharded: bool) -> an
                             | ReplayAcknowledgedClaims { .. }
                             | PrefillClaimHistory { .. }
                             | SendExpiringTransfers { .. }
+                            | SendReturnableTransfers { .. }
                     ),
                 "fault {fault} acts on single processes, so it needs a run without --hosts"
             ),

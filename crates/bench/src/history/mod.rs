@@ -90,6 +90,11 @@ pub enum Event {
     /// These two continue the lists of the setup.
     Accounts(Vec<Account>),
     Allocations(Vec<Allocation>),
+    /// The exit's destination has returned it, as a reply or that chain's credit stream shows.
+    Returned {
+        receipt: Receipt,
+        is_in_stream: bool,
+    },
 }
 
 #[derive(
@@ -289,7 +294,7 @@ impl Epoch {
 pub enum ObservedExit {
     /// Every other field equals that of the transfer that its transfer id names.
     Matched { transfer: TransferIndex, position: Position, range_start: Position },
-    /// Only a dishonest chain may certify one.
+    /// A return. Only a dishonest chain may certify any other.
     Unmatched { exit: Box<Exit>, recipient: Option<AccountIndex> },
 }
 

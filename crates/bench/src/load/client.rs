@@ -15,7 +15,7 @@ use buttonwood_client::{
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_protocol::{
     Certificate, ChainId, ClaimBundle, ClaimReceipt, Exit, GroupId, Height, NetworkId, NodeId,
-    OperationReceipt, Position, TransferKind,
+    OperationReceipt, Position, ReturnReceipt, TransferKind,
 };
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -188,6 +188,13 @@ impl RecordingClient {
         self.build_receipt(&receipt.certificate, &receipt.exit)
     }
 
+    fn record_return(&self, receipt: Option<&Arc<ReturnReceipt>>) {
+        if let Some(receipt) = receipt {
+            let receipt = self.build_receipt(&receipt.certificate, &receipt.exit);
+            self.recorder.record_event(&Event::Returned { receipt, is_in_stream: false });
+        }
+    }
+
     /// Sends a transfer's withdrawal. Sending it again is a duplicate with the same transfer id.
     pub async fn withdraw(
         &self,
@@ -240,7 +247,10 @@ impl RecordingClient {
         let build_reply = |results: &Vec<Result<ClaimReceipt, ApiError>>| {
             let results = results.iter().map(|result| match result {
                 Ok(receipt) => Ok(self.build_credit_receipt(receipt)),
-                Err(error) => Err(error.code),
+                Err(error) => {
+                    self.record_return(error.return_receipt.as_ref());
+                    Err(error.code)
+                }
             });
             Reply::Claimed(results.collect())
         };
@@ -293,6 +303,7 @@ impl RecordingClient {
                 .get_exits()
                 .first()
                 .map(|exit| self.build_receipt(&receipt.certificate, exit));
+            self.record_return(outputs.first().and_then(OutputStatus::get_return));
             if let Some(OutputStatus::Settled(receipt)) = outputs.first() {
                 credit = Some(self.build_credit_receipt(receipt));
             }

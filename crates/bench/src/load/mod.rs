@@ -24,4 +24,4 @@ pub use signing::{SEEDED_WALLET, get_seeded_key};
 pub use small_clients::{ClientMode, ClientOptions};
 pub use transfer_id::build_transfer_id;
 pub use transfers::TransferTable;
-pub use wallets::Wallets;
+pub use wallets::{Wallets, derive_token_authority};

@@ -1,14 +1,14 @@
 //! [`TransferTable`]: every transfer of a run with its signature, and how far each has come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use buttonwood_protocol::{
-    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, Position, PublicKey, Reference,
-    Signature, SignedOperation, TransferId, WalletKey,
+    Action, Amount, Exit, Genesis, NetworkId, Operation, Output, OutputTerms, Position, PublicKey,
+    Reference, Signature, SignedOperation, TransferId, WalletKey,
 };
 use buttonwood_runtime::Host;
 use parking_lot::RwLock;
@@ -51,6 +51,7 @@ pub struct TransferTable {
     batches: RwLock<BTreeMap<TransferIndex, (Position, u32)>>,
     /// The `valid_until_ms` of the added transfers that expire during the run.
     expiries_ms: RwLock<BTreeMap<TransferIndex, u64>>,
+    returnable_transfers: RwLock<BTreeSet<TransferIndex>>,
     unfinished_row_count: AtomicUsize,
     rows_finished: Notify,
 }
@@ -91,6 +92,7 @@ impl TransferTable {
             added_transfers: RwLock::default(),
             batches: RwLock::default(),
             expiries_ms: RwLock::default(),
+            returnable_transfers: RwLock::default(),
             unfinished_row_count: AtomicUsize::new(row_count),
             rows_finished: Notify::new(),
             trace,
@@ -138,7 +140,9 @@ impl TransferTable {
         signed.expect("there is one for each transfer")
     }
 
-    fn build_output(&self, transfer: &Transfer) -> Output {
+    fn build_output(&self, index: TransferIndex, transfer: &Transfer) -> Output {
+        let is_row = (index as usize) < self.flags.len();
+        let is_returnable = !is_row && self.returnable_transfers.read().contains(&index);
         Output {
             destination: transfer.destination,
             recipient: self.wallets.get_address(transfer.recipient),
@@ -146,6 +150,7 @@ impl TransferTable {
             amount: Amount(transfer.amount),
             claim_mode: transfer.get_claim_mode(),
             reference: self.reference_bytes.map(|length| build_reference(transfer, length)),
+            terms: OutputTerms::new(is_returnable, None),
         }
     }
 
@@ -154,7 +159,7 @@ impl TransferTable {
             chain: transfer.source,
             transfer_id: build_transfer_id(index),
             valid_until_ms: self.get_valid_until_ms(index),
-            action: Action::Withdraw { outputs: vec![self.build_output(transfer)] },
+            action: Action::Withdraw { outputs: vec![self.build_output(index, transfer)] },
             guard: None,
         }
     }
@@ -191,6 +196,13 @@ impl TransferTable {
         index
     }
 
+    /// As [`Self::add_transfer`], for a transfer that its destination may return.
+    pub fn add_returnable_transfer(&self, transfer: Transfer) -> TransferIndex {
+        let index = self.add_transfer(transfer);
+        self.returnable_transfers.write().insert(index);
+        index
+    }
+
     pub fn get_valid_until_ms(&self, index: TransferIndex) -> u64 {
         let is_row = (index as usize) < self.flags.len();
         let expiry_ms = (!is_row).then(|| self.expiries_ms.read().get(&index).copied());
@@ -214,8 +226,9 @@ impl TransferTable {
         count: u32,
     ) -> SignedOperation {
         let transfer = self.get_transfer(first_index);
-        let action =
-            Action::Withdraw { outputs: vec![self.build_output(&transfer); count as usize] };
+        let action = Action::Withdraw {
+            outputs: vec![self.build_output(first_index, &transfer); count as usize],
+        };
         let operation = Operation { action, ..self.build_operation(first_index, &transfer) };
         self.sign_operation(first_index, &operation)
     }
@@ -280,13 +293,16 @@ impl TransferTable {
     pub fn match_exit(&self, exit: &Exit) -> ObservedExit {
         let Exit { source, position, range_start, destination, payment } = *exit;
         let index = self.find_transfer_index(payment.transfer_id, position);
-        let is_match = |transfer: &Transfer, _: &AtomicU8| {
+        let is_match = |index, transfer: &Transfer| {
             let sender = self.wallets.get_address(transfer.sender);
-            let expected = self.build_output(transfer).to_withdrawal(sender, payment.transfer_id);
+            let expected =
+                self.build_output(index, transfer).to_withdrawal(sender, payment.transfer_id, 0);
             (transfer.source, expected.destination, expected.payment)
                 == (source, destination, payment)
         };
-        match index.filter(|index| self.visit_entry(*index, is_match) == Some(true)) {
+        match index
+            .filter(|index| self.visit_entry(*index, |it, _| is_match(*index, it)) == Some(true))
+        {
             Some(transfer) => ObservedExit::Matched { transfer, position, range_start },
             None => ObservedExit::Unmatched {
                 exit: Box::new(*exit),
@@ -398,8 +414,11 @@ mod tests {
         let (table, transfer) = build_table();
         let signed = table.build_signed_operation(transfer);
         let Operation { chain: source, transfer_id, .. } = signed.operation;
-        let withdrawal =
-            signed.operation.get_outputs()[0].to_withdrawal(signed.compute_sender(), transfer_id);
+        let withdrawal = signed.operation.get_outputs()[0].to_withdrawal(
+            signed.compute_sender(),
+            transfer_id,
+            0,
+        );
         let (position, range_start) = (Position(9), Position(4));
         let exit = Exit {
             source,

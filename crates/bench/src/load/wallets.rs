@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use buttonwood_client::Wallet;
 use buttonwood_protocol::{Address, ChainId};
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -11,6 +12,11 @@ use crate::trace::{AccountIndex, Trace};
 
 /// The keys of one task share a field inversion.
 const WALLETS_PER_TASK: usize = 1_024;
+
+/// Only a trace with `send_returnable_transfers` has a token authority.
+pub fn derive_token_authority() -> Wallet {
+    Wallet::from_seed(*b"buttonwood-bench token authority")
+}
 
 pub struct Wallets {
     /// By account index.

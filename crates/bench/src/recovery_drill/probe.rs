@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use buttonwood_client::{Client, ErrorCode, Wallet, generate_transfer_id};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, OperationReceipt, Output, TokenId};
+use buttonwood_protocol::{
+    Amount, ChainId, ClaimMode, OperationReceipt, Output, OutputTerms, TokenId,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::load::{SEEDED_WALLET, get_seeded_key};
@@ -46,6 +48,7 @@ impl Probe {
             amount: Amount(amount),
             claim_mode,
             reference: None,
+            terms: OutputTerms::Final,
         };
         Ok(client
             .withdraw(&self.wallet, ChainId(source), generate_transfer_id(), vec![output])

@@ -6,15 +6,20 @@ use buttonwood_deployment::{ChainSpec, Deployment, EpochCadence, NetworkSpec};
 use buttonwood_protocol::{Address, Allocation, Amount, ChainId, NodeId, Position};
 
 use crate::history::Cadence;
-use crate::load::Wallets;
+use crate::load::{Wallets, derive_token_authority};
 use crate::trace::{FaultAction, FaultTarget, Trace};
 
 /// No key has this address, so nobody can create or mint a token.
 const NO_TOKEN_AUTHORITY: Address = Address([0; 20]);
 
 pub(super) fn build_chains(trace: &Trace, wallets: &Wallets) -> Vec<ChainSpec> {
-    let mut chains =
-        vec![ChainSpec::new(NO_TOKEN_AUTHORITY, Vec::new()); trace.chain_count as usize];
+    let mut actions = trace.faults.iter().map(|fault| &fault.action);
+    let authority =
+        match actions.any(|it| matches!(it, FaultAction::SendReturnableTransfers { .. })) {
+            true => derive_token_authority().get_address(),
+            false => NO_TOKEN_AUTHORITY,
+        };
+    let mut chains = vec![ChainSpec::new(authority, Vec::new()); trace.chain_count as usize];
     for allocation in trace.allocations.iter().filter(|allocation| allocation.amount > 0) {
         let token = trace.get_token_id(allocation.token);
         let chain = trace.accounts[allocation.account as usize].chain;

@@ -52,6 +52,22 @@ pub(super) const FINAL_ERRORS: Scenario = Scenario {
     extend_trace: Some(add_final_errors),
 };
 
+pub(super) const RETURNS: Scenario = Scenario {
+    name: "returns",
+    description: "Chain 0 credits or returns transfers by a changing rule, while sequencers fail over",
+    workload: Workload { min_chain_count: 3, duration_s: 40, ..PEAK },
+    extend_trace: Some(|trace, workload, _| {
+        let mut timeline = Timeline::new(trace, workload, 20);
+        let steps = [
+            "0,send_returnable_transfers,16000,transfer_count=400",
+            "3000,kill_sequencer,1000,",
+            "8000,pause_sequencer,2000,",
+        ];
+        timeline.add_steps(0, 0, &steps);
+        timeline.add_steps(0, 1, &["12000,kill_sequencer,1000,"]);
+    }),
+};
+
 /// `run` resends every rejected row by itself.
 fn add_final_errors(trace: &mut Trace, workload: &Workload, _seed: u64) {
     for index in 0..REFUSED_PAYMENT_COUNT {

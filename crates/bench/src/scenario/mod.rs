@@ -105,6 +105,7 @@ const SCENARIOS: &[Scenario] = &[
     faults::PROCESS_FAILURES,
     faults::PARTITIONS,
     faults::FINAL_ERRORS,
+    faults::RETURNS,
     isolation::ABUSE,
     isolation::ABUSE_BASELINE,
     isolation::INVALID_SIGNATURES,

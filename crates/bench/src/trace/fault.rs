@@ -62,6 +62,7 @@ pub enum FaultAction {
     SkewClocks { offset_ms: i64 },
     MeasureWindow,
     SendExpiringTransfers { validity_ms: u32 },
+    SendReturnableTransfers { transfer_count: u32 },
     CrashBesideDeadReplica { role: ReplicaRole },
     StallDisk { role: ReplicaRole },
     IsolateLeader { peers: LostPeers },
@@ -237,6 +238,9 @@ impl FaultAction {
             "send_expiring_transfers" => {
                 Self::SendExpiringTransfers { validity_ms: arguments.take("validity_ms")?.parse()? }
             }
+            "send_returnable_transfers" => Self::SendReturnableTransfers {
+                transfer_count: arguments.take("transfer_count")?.parse()?,
+            },
             "crash_beside_dead_replica" => {
                 Self::CrashBesideDeadReplica { role: arguments.take_choice("role")? }
             }
@@ -299,6 +303,9 @@ impl FaultAction {
             }
             Self::DamageLog { role, damage } => format!("role={role};damage={damage}"),
             Self::SendExpiringTransfers { validity_ms } => format!("validity_ms={validity_ms}"),
+            Self::SendReturnableTransfers { transfer_count } => {
+                format!("transfer_count={transfer_count}")
+            }
             Self::IsolateLeader { peers } => format!("peers={peers}"),
             Self::StartAbuse { mode } => format!("mode={mode}"),
             Self::FloodInvalidSignatures { operations_per_second } => {

@@ -43,6 +43,7 @@ const FAULT_ROWS: &str = "\
 20,skew_clocks,all,0,offset_ms=-7200000
 20,measure_window,all,5,
 20,send_expiring_transfers,0,5,validity_ms=2
+20,send_returnable_transfers,0,5,transfer_count=2
 20,crash_beside_dead_replica,0,5,role=follower
 20,stall_disk,aggregator,5,role=sequencer
 20,isolate_leader,0,5,peers=relayers

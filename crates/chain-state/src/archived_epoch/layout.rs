@@ -7,6 +7,7 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::Store;
 
+use super::derived_exits::DerivedExits;
 use super::packing::{erase_payments, pack_pages, unpack_record};
 use crate::Epoch;
 use crate::history::HistoryForm;
@@ -23,7 +24,7 @@ pub const CLAIMED_EXIT_BYTES: usize = 97;
 
 /// Offsets count from the start of the encoded `EpochRecord`. The layout of a packed record is followed
 /// by the `Vec<u32>` of its page offsets. That of a record in rows has no offsets and no `exit_indexes`,
-/// and is followed by the `ItemsHeader`.
+/// and is followed by the `ItemsHeader` and, if the epoch has returns, by its [`DerivedExits`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct EpochLayout {
     pub timestamp_ms: u64,
@@ -190,7 +191,10 @@ pub fn encode_rows_for_archive(
     witness: &Witness,
     rows: &ItemRows,
 ) -> ArchivableEpoch {
-    let layout = encode(&(EpochLayout::new(epoch), &rows.header));
+    let mut layout = encode(&(EpochLayout::new(epoch), &rows.header));
+    if !epoch.executed.returns.is_empty() {
+        layout.extend(encode(&DerivedExits::new(&epoch.executed)));
+    }
     ArchivableEpoch { record: encode_record(rows, witness), layout }
 }
 

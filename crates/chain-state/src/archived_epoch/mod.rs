@@ -1,5 +1,6 @@
 //! Reads one item, receipt or proof of an archived epoch without the rest.
 
+mod derived_exits;
 mod layout;
 mod packing;
 mod record_items;
@@ -7,6 +8,7 @@ mod record_reader;
 mod row_items;
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,12 +17,13 @@ use buttonwood_delivery::ExitLog;
 use buttonwood_merkle::log::GroupedLog;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
-    BatchReceipt, Certificate, ChainId, ClaimBundle, ClaimReceipt, EpochTransfers, Exit, Hash,
-    LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog, SignedOperation,
-    TransferKind, Withdrawal, hash_exits,
+    BatchReceipt, Certificate, ChainId, ClaimBundle, ClaimReceipt, ClaimReturn, EpochTransfers,
+    Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog,
+    SignedOperation, TransferKind, Withdrawal, hash_exits, replace_returned_leaves,
 };
 use buttonwood_storage::StorageError;
 
+use self::derived_exits::DerivedExits;
 pub(super) use self::layout::{
     ArchivableEpoch, archive_epoch, encode_for_archive, encode_rows_for_archive,
 };
@@ -29,8 +32,12 @@ pub(super) use self::packing::unpack_record;
 use self::record_items::RecordItems;
 use self::record_reader::RecordReader;
 use self::row_items::RowItems;
+use super::epoch_reader::check_credited;
+use super::rows::ItemsHeader;
 use super::tables::{EpochLocation, decode_value};
 use super::{ArchivedSource, EpochReader, ItemCounts, ItemReader, ProvenKind, report_read_failure};
+
+const IS_LAYOUT: &str = "a checksummed layout has the format in which it was stored";
 
 /// Returns the indexes of the group that holds `index`, in a log of `size` leaves.
 fn find_group(index: u32, size: u32) -> Range<u32> {
@@ -62,7 +69,7 @@ trait StoredItems {
     fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, StorageError>;
     /// `indexes` are in one group.
     fn read_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, StorageError>;
-    /// Returns the index among the exits of each output of the operation at `index`.
+    /// Returns the index among the withdrawals of each output of the operation at `index`.
     fn read_exit_indexes(&self, index: u32) -> Result<Vec<u32>, StorageError>;
 }
 
@@ -71,6 +78,8 @@ pub struct ArchivedEpoch {
     chain: ChainId,
     location: EpochLocation,
     layout: EpochLayout,
+    returns: Vec<ClaimReturn>,
+    derived_exits: DerivedExits,
     is_over_quota: bool,
     booked_at_ms: u64,
 }
@@ -105,6 +114,10 @@ impl ItemReader for ArchivedEpoch {
         self.read_credits(indexes)
     }
 
+    fn get_returns(&self) -> &[ClaimReturn] {
+        &self.returns
+    }
+
     /// Tries every group even after a failure, so that one download from the object store serves all.
     fn list_operations(&self, indexes: Range<u32>) -> Result<Vec<SignedOperation>, ApiError> {
         let (mut reads, mut start) = (Vec::new(), indexes.start);
@@ -123,10 +136,15 @@ impl ArchivedEpoch {
         let ArchivedSource { archive, chain, location, .. } = source;
         let bytes = archive.try_read_record(location.layout).map_err(report_read_failure)?;
         let mut remaining = &bytes[..];
-        let mut layout = EpochLayout::deserialize(&mut remaining)
-            .expect("a checksummed layout has the format in which it was stored");
+        let mut layout = EpochLayout::deserialize(&mut remaining).expect(IS_LAYOUT);
+        let (mut returns, mut derived_exits) = Default::default();
         let items: Box<dyn StoredItems + Send> = if layout.is_for_rows() {
-            Box::new(RowItems::new(archive, location.record, &decode_value(remaining)))
+            let mut header = ItemsHeader::deserialize(&mut remaining).expect(IS_LAYOUT);
+            if !remaining.is_empty() {
+                (returns, derived_exits) =
+                    (take(&mut header.extension.returns), decode_value(remaining));
+            }
+            Box::new(RowItems::new(archive, location.record, &header))
         } else {
             let page_offsets = (!remaining.is_empty()).then(|| decode_value(remaining));
             let record = RecordReader::new(archive, location.record, page_offsets);
@@ -135,12 +153,23 @@ impl ArchivedEpoch {
         let certificate = certificate.map_err(report_read_failure)?;
         let is_over_quota = certificate.as_ref().is_some_and(|it| it.inclusion.is_over_quota);
         let booked_at_ms = certificate.map_or(0, |it| it.inclusion.get_checkpoint().time_ms);
-        Ok(Self { items, chain, location, layout, is_over_quota, booked_at_ms })
+        Ok(Self {
+            items,
+            chain,
+            location,
+            layout,
+            returns,
+            derived_exits,
+            is_over_quota,
+            booked_at_ms,
+        })
     }
 
     fn read_exits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
-        let withdrawals =
-            self.items.read_withdrawals(indexes.clone()).map_err(report_read_failure)?;
+        let withdrawals = self
+            .derived_exits
+            .read_exits(&*self.items, indexes.clone())
+            .map_err(report_read_failure)?;
         let build_exit = |(index, Withdrawal { destination, payment })| {
             let position = Position(self.location.first_position.0 + u64::from(index));
             let destinations = &self.layout.destinations;
@@ -153,6 +182,13 @@ impl ArchivedEpoch {
 
     fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
         self.items.read_credits(indexes).map_err(report_read_failure)
+    }
+
+    fn hash_claims(&self, indexes: Range<u32>) -> Result<Vec<Hash>, ApiError> {
+        let claims = self.read_credits(indexes.clone())?;
+        let mut leaves = hash_exits(&claims);
+        replace_returned_leaves((indexes.start, &claims), &self.returns, &mut leaves);
+        Ok(leaves)
     }
 
     /// Reads the operations at `indexes`, which are in one group.
@@ -190,11 +226,14 @@ impl EpochReader for ArchivedEpoch {
         let hash_group = |group: Range<u32>| {
             let (hashes, leaves) = match kind {
                 ProvenKind::Operations => {
-                    let batch = LedgerBatch::new(&self.read_operations(group.clone())?);
+                    let batch = LedgerBatch::new(
+                        &self.read_operations(group.clone())?,
+                        layout.timestamp_ms,
+                    );
                     (batch.content_hashes, batch.operation_log.get_leaves().to_vec())
                 }
                 ProvenKind::Credits => {
-                    let leaves = hash_exits(&self.read_credits(group.clone())?);
+                    let leaves = self.hash_claims(group.clone())?;
                     (leaves.clone(), leaves)
                 }
             };
@@ -222,11 +261,14 @@ impl EpochReader for ArchivedEpoch {
         certificate: Arc<Certificate>,
     ) -> Result<OperationReceipt, ApiError> {
         let layout = &self.layout;
-        let exit_indexes = self.items.read_exit_indexes(index).map_err(report_read_failure)?;
+        let mut exit_indexes = self.items.read_exit_indexes(index).map_err(report_read_failure)?;
+        exit_indexes
+            .iter_mut()
+            .for_each(|index| *index = self.derived_exits.find_exit_index(*index));
         let inclusion = if exit_indexes.is_empty() {
             let count = self.location.operation_count;
             let hash_group = |group| {
-                Ok(LedgerBatch::new(&self.read_operations(group)?)
+                Ok(LedgerBatch::new(&self.read_operations(group)?, layout.timestamp_ms)
                     .operation_log
                     .get_leaves()
                     .to_vec())
@@ -264,10 +306,11 @@ impl EpochReader for ArchivedEpoch {
         certificate: Arc<Certificate>,
     ) -> Result<ClaimReceipt, ApiError> {
         let EpochLayout { credit_count, credit_group_roots, .. } = &self.layout;
-        let hash_group = |group| Ok(hash_exits(&self.read_credits(group)?));
+        let hash_group = |group| self.hash_claims(group);
         let proof =
             prove_leaves(*credit_count, &[claim_index.into()], credit_group_roots, hash_group)?;
-        Ok(ClaimReceipt { certificate, exit: self.read_credit(claim_index)?, claim_index, proof })
+        let exit = self.read_credit(claim_index)?;
+        check_credited(ClaimReceipt { certificate, exit, claim_index, proof }, &self.returns)
     }
 
     fn build_claim_bundle(
@@ -296,9 +339,11 @@ impl EpochReader for ArchivedEpoch {
         certificate: Arc<Certificate>,
     ) -> Result<EpochTransfers, ApiError> {
         let transfers = match kind {
-            TransferKind::Exits => self.read_exits(0..self.location.exit_count),
-            TransferKind::Credits => self.read_credits(0..self.layout.credit_count),
-        }?;
-        Ok(EpochTransfers { certificate, transfers, witness_bytes: self.location.witness_bytes })
+            TransferKind::Exits => (self.read_exits(0..self.location.exit_count)?, &[][..]),
+            TransferKind::Credits => {
+                (self.read_credits(0..self.layout.credit_count)?, &self.returns[..])
+            }
+        };
+        Ok(EpochTransfers::new(certificate, transfers, self.location.witness_bytes))
     }
 }

@@ -16,7 +16,7 @@ use buttonwood_protocol::{
     Certificate, CertifiedEpoch, ChainId, Checkpoint, CheckpointClaims, CheckpointInclusion,
     EpochExtension, EpochInput, EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource,
     PrunedState, RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Witness,
-    assign_positions, encode, hash_checkpoint_leaf,
+    assign_positions, encode, hash_checkpoint_leaf, insert_derived_exits,
 };
 use buttonwood_storage::decode_value;
 
@@ -240,7 +240,7 @@ impl EpochBlock {
         let mut checkpoints = CheckpointRestorer { checkpoints, restored: BTreeMap::new() };
         let (chain, mut state) = (previous.header.chain, previous.open_state().ok()?);
         Some(epochs.into_iter().map(move |epoch| {
-            let mut batch = LedgerBatch::new(&epoch.operations);
+            let mut batch = LedgerBatch::new(&epoch.operations, epoch.timestamp_ms);
             let claims = epoch.claims.into_iter();
             let input = EpochInput {
                 timestamp_ms: epoch.timestamp_ms,
@@ -290,14 +290,16 @@ impl EpochBlock {
         // Only its chain and its exits' positions are kept up to date.
         let mut header = self.previous.header;
         self.epochs.into_iter().map(move |epoch| {
-            let withdrawals = LedgerBatch::new(&epoch.operations).withdrawals;
-            let exits = assign_positions(&header, &withdrawals, &mut cursors, &NoSource);
             let (chain, first_position) = (header.chain, header.get_next_position());
+            let sources = epoch.claims.iter().flat_map(|claims| &claims.sources);
+            let credits = Vec::from_iter(sources.flat_map(|claims| {
+                claims.exits.iter().map(move |exit| exit.to_exit(claims.source.chain, chain))
+            }));
+            let withdrawals = LedgerBatch::new(&epoch.operations, epoch.timestamp_ms).withdrawals;
+            let withdrawals =
+                insert_derived_exits(&withdrawals, &credits, &epoch.extension.returns);
+            let exits = assign_positions(&header, &withdrawals, &mut cursors, &NoSource);
             (header.first_position, header.exit_count) = (first_position, withdrawals.len() as u32);
-            let credits =
-                epoch.claims.iter().flat_map(|claims| &claims.sources).flat_map(|claims| {
-                    claims.exits.iter().map(move |exit| exit.to_exit(claims.source.chain, chain))
-                });
             EpochItems {
                 timestamp_ms: epoch.timestamp_ms,
                 first_position,
@@ -306,7 +308,8 @@ impl EpochBlock {
                     .checkpoint
                     .time_ms,
                 exits: exits.expect(IS_VERIFIED),
-                credits: credits.collect(),
+                credits,
+                returns: epoch.extension.returns,
                 operations: epoch.operations,
             }
         })

@@ -27,8 +27,10 @@ impl ChainMachine {
         let (parent_height, mut epochs) = (Height(first.height.0 - 1), Vec::new());
         self.rewind_to(store, parent_height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
-            let claims = &mut epoch.record.witness.input.claims;
-            claims.retain(|claims| !abandonment.forged_checkpoints.contains(&claims.checkpoint));
+            let input = &mut epoch.record.witness.input;
+            input.retain_claims(|claims| {
+                !abandonment.forged_checkpoints.contains(&claims.checkpoint)
+            });
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }

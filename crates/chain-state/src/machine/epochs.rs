@@ -12,6 +12,7 @@ use buttonwood_protocol::{
 use buttonwood_runtime::{join_computations, report_epoch_size};
 use buttonwood_storage::{StorageError, Store};
 
+use super::returns::{index_returns, save_former_rules};
 use super::{ChainMachine, OPERATION_COST};
 use crate::history::{self, EntryItems, HistoryForm};
 use crate::ledger::LedgerChanges;
@@ -103,7 +104,7 @@ impl ChainMachine {
         Some(epoch)
     }
 
-    pub(super) fn apply_sealed_epoch(
+    pub(crate) fn apply_sealed_epoch(
         &mut self,
         store: &mut Store,
         sealed: SealedEpoch,
@@ -134,7 +135,7 @@ impl ChainMachine {
                 registry_version: entry.registry_version,
                 claims: entry.claims,
                 extension: entry.extension,
-                batch: LedgerBatch::from_hashes(operations, &hashes),
+                batch: LedgerBatch::from_hashes(operations, &hashes, entry.timestamp_ms),
                 items: EntryItems::Operations(operations),
                 form,
             },
@@ -151,6 +152,7 @@ impl ChainMachine {
                 history::compact_due_epochs(store, height);
             }
         }
+        save_former_rules(store, self.get_header().height.next(), &summary.records);
         for (key, record) in &summary.records {
             tables::RECORDS.put(store, key, record);
         }
@@ -208,6 +210,7 @@ impl ChainMachine {
         self.header_hash = executed.header.compute_hash();
         let write_indexes = || {
             self.index_credits(store, &executed.credits);
+            index_returns(store, &executed);
             Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, summary);
         };
         let encode_epoch = || {

@@ -149,9 +149,9 @@ impl ChainMachine {
         self.rewind_to(store, replay.rewind.height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let input = &mut epoch.record.witness.input;
-            input
-                .claims
-                .retain(|claims| claims.checkpoint.checkpoint.sequence <= replay.cut_sequence);
+            input.retain_claims(|claims| {
+                claims.checkpoint.checkpoint.sequence <= replay.cut_sequence
+            });
             input.registry_version = replay.registry_version;
             input.extension.outflow_limits = rules.outflow_limits.clone().into_iter().collect();
             input.extension.new_authority =

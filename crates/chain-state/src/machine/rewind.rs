@@ -9,6 +9,7 @@ use buttonwood_protocol::{
 use buttonwood_storage::Store;
 
 use super::ChainMachine;
+use super::returns::revert_returns_and_rules;
 use crate::operation_index::truncate_operations;
 use crate::tables::{self, StoredNodes, decode_value, split_claim_runs};
 use crate::{DraftLedger, Epoch, EpochEntry, history};
@@ -51,7 +52,7 @@ impl ChainMachine {
         for signed in record.operations.iter().rev() {
             ledger.revert_operation(signed.compute_sender(), &signed.operation);
         }
-        reverted.credits.iter().for_each(|credit| ledger.revert_credit(&credit.payment));
+        reverted.iterate_credits().for_each(|(_, credit)| ledger.revert_credit(&credit.payment));
         drop(ledger);
         changes.into_changes().write_to(store);
         for operation in &record.witness.input.token_operations {
@@ -70,6 +71,7 @@ impl ChainMachine {
                 }
             }
         }
+        revert_returns_and_rules(store, &reverted);
         for run in split_claim_runs(&reverted.credits).rev() {
             let last = &run[run.len() - 1];
             tables::PACKED_CLAIM_RUNS.remove_row(store, last.source, last.position);
@@ -113,15 +115,14 @@ impl ChainMachine {
     pub(crate) fn build_entry(&mut self, store: &Store, epoch: ReplayableEpoch) -> EpochEntry {
         let EpochRecord { witness, mut operations } = epoch.record;
         let (input, mut changes) = (witness.input, DraftLedger::default());
-        let (mut extension, mut outflows) = (input.extension, OutflowTracker::default());
+        let (mut extension, mut outflows) = (input.extension.clone(), OutflowTracker::default());
         if !extension.outflow_limits.is_empty() {
             outflows = OutflowTracker::new(self.list_outflow_levels(store));
             outflows.set_limits(extension.outflow_limits.into_iter().collect());
         }
         let mut ledger = self.open_ledger(changes.overlay_store(store.get_view()));
         ledger.token_authority = extension.new_authority.unwrap_or(ledger.token_authority);
-        let sources = input.claims.iter().flat_map(|claims| &claims.sources);
-        for exit in sources.flat_map(|claims| &claims.exits) {
+        for exit in input.iterate_credits() {
             ledger.apply_credit(&exit.payment);
             outflows.add_credit(&exit.payment);
         }

@@ -18,7 +18,7 @@ fn get_wallet(index: u32) -> Address {
 }
 
 fn build_withdrawal_action(amount: u128) -> Action {
-    Action::Withdraw { outputs: vec![build_withdrawal(1, amount).to_output()] }
+    Action::Withdraw { outputs: vec![build_withdrawal(1, amount).to_output(0)] }
 }
 
 /// Applies the rows of an epoch in which each wallet of `actions` signs its action.
@@ -55,6 +55,7 @@ fn apply_rows(
 
 fn build_extension(new_authority: Option<u32>) -> EpochExtension {
     EpochExtension {
+        returns: Vec::new(),
         outflow_limits: vec![(TOKEN, LIMIT)],
         new_authority: new_authority.map(get_wallet),
     }

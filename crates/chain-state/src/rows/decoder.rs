@@ -63,7 +63,8 @@ impl OperationPass<'_> {
         let action = match escape.action {
             EscapedAction::Outputs(exit_rows) => {
                 exit_rows.iter().try_for_each(|exit_row| self.add_output(index, *exit_row))?;
-                let get_output = |row: &u32| self.withdrawals[*row as usize].to_output();
+                let get_output =
+                    |row: &u32| self.withdrawals[*row as usize].to_output(tables.timestamp_ms);
                 Action::Withdraw { outputs: exit_rows.iter().map(get_output).collect() }
             }
             EscapedAction::Verbatim(Action::Withdraw { .. }) => {
@@ -85,7 +86,7 @@ impl OperationPass<'_> {
         let ItemRows { tables, section, .. } = self.rows;
         let singles = self.single_withdrawals.iter().map(|&(operation_row, exit_row)| {
             let row = tables.operations.get_row(section, operation_row);
-            let output = self.withdrawals[exit_row as usize].to_output();
+            let output = self.withdrawals[exit_row as usize].to_output(tables.timestamp_ms);
             (row.get_signer(), row.transfer_id, output)
         });
         let single_hashes = hash_single_withdrawals(tables.chain, singles);
@@ -189,7 +190,11 @@ impl ItemRows<'_> {
             let owner = index.wrapping_sub(row.operation_distance);
             require(owner < operations.get_row_count(), "an exit row names no operation row")?;
             let transfer_id = operations.get_row(section, owner).transfer_id;
-            withdrawals.push(output.to_withdrawal(senders[owner as usize], transfer_id));
+            withdrawals.push(output.to_withdrawal(
+                senders[owner as usize],
+                transfer_id,
+                self.tables.timestamp_ms,
+            ));
             owners.push(owner);
         }
         Ok((withdrawals, owners))
@@ -217,8 +222,8 @@ impl ItemRows<'_> {
             for credit in
                 (credit_start..row.credit_end).map(|index| credits.get_row(section, index))
             {
-                let reference = extensions.decode_next(credit.flags, credit.extension)?;
-                claims.exits.push(credit.to_claimed_exit(row.first_position, reference));
+                let fields = extensions.decode_next(credit.flags, credit.extension)?;
+                claims.exits.push(credit.to_claimed_exit(row.first_position, fields));
             }
             credit_start = row.credit_end;
         }

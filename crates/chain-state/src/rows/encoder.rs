@@ -119,12 +119,15 @@ impl<'a> RowAssignment<'a> {
             destination: output.destination,
             token: output.token,
             amount: output.amount,
-            flags: PaymentFlags::new(output.claim_mode, output.reference.is_some()),
-            extension: Extension::allocate_range(output.reference.as_ref(), &mut extension_end),
+            flags: PaymentFlags::new(output.claim_mode, output.get_optional_fields()),
+            extension: Extension::allocate_range(output.get_optional_fields(), &mut extension_end),
             recipient: output.recipient,
         }));
         let mut extensions = Vec::new();
-        append_extensions(self.exits.iter().flat_map(|exit| &exit.0.reference), &mut extensions);
+        append_extensions(
+            self.exits.iter().map(|exit| exit.0.get_optional_fields()),
+            &mut extensions,
+        );
         (escapes, extensions)
     }
 }
@@ -146,10 +149,10 @@ fn add_claim_tables(
     let mut extension_end = extensions.len() as u32;
     tables.add_table(credits.clone().map(move |(source, exit)| {
         let extension =
-            Extension::allocate_range(exit.payment.reference.as_ref(), &mut extension_end);
+            Extension::allocate_range(exit.payment.get_optional_fields(), &mut extension_end);
         CreditRow::new(exit, source.first_position, extension)
     }));
-    append_extensions(credits.flat_map(|(_, exit)| &exit.payment.reference), extensions);
+    append_extensions(credits.map(|(_, exit)| exit.payment.get_optional_fields()), extensions);
     tables.add_table(sources.iter().map(|(source, _)| *source));
     let mut proofs = Vec::new();
     if !claims.is_empty() {

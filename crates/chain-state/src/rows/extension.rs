@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
-use borsh::BorshSerialize;
-use buttonwood_protocol::{PaymentFlags, Reference, decode, measure_reference};
+use buttonwood_protocol::{
+    OptionalFields, PaymentFlags, Reference, Terms, measure_optional_fields,
+};
 
 use super::{RowError, require};
 
+/// The terms and the reference of a row.
+pub type DecodedFields<T> = (T, Option<Reference>);
+
 /// Locates, in the table of extensions, the bytes that follow the flags in a payment's encoding.
-/// Without any it is zero, so the columns of an epoch without references take no space.
+/// Without any it is zero, so the columns of an epoch without extensions take no space.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Extension {
     pub offset: u32,
@@ -18,8 +22,8 @@ pub struct Extension {
 impl Extension {
     /// Takes the next bytes of a table that has `end` bytes so far.
     #[inline(always)]
-    pub fn allocate_range(reference: Option<&Reference>, end: &mut u32) -> Self {
-        let length = measure_reference(reference) as u32;
+    pub fn allocate_range(fields: OptionalFields<impl Terms>, end: &mut u32) -> Self {
+        let length = measure_optional_fields(fields) as u32;
         *end += length;
         Self { offset: if length == 0 { 0 } else { *end - length }, length }
     }
@@ -29,9 +33,23 @@ impl Extension {
     }
 }
 
-/// Appends the extension of each of `references` to `table`.
-pub fn append_extensions<'a>(references: impl Iterator<Item = &'a Reference>, table: &mut Vec<u8>) {
-    references.for_each(|it| it.serialize(table).expect("a reference can be encoded in memory"));
+/// Appends the extension of each of `rows` to `table`.
+#[inline]
+pub fn append_extensions<'a>(
+    rows: impl Iterator<Item = OptionalFields<'a, impl Terms>>,
+    table: &mut Vec<u8>,
+) {
+    for (terms, reference) in rows.filter(|fields| measure_optional_fields(*fields) > 0) {
+        terms.write_fields(reference, table).expect("an extension can be encoded in memory");
+    }
+}
+
+/// Returns `None` unless `bytes` are exactly the fields that `flags` announce.
+pub fn decode_extension<T: Terms>(
+    flags: PaymentFlags,
+    mut bytes: &[u8],
+) -> Option<DecodedFields<T>> {
+    T::read_fields(flags, &mut bytes).ok().filter(|_| bytes.is_empty())
 }
 
 /// Checks and decodes the extensions of consecutive rows.
@@ -46,26 +64,34 @@ impl<'a> ExtensionDecoder<'a> {
     }
 
     #[inline(always)]
-    pub fn decode_next(
+    pub fn decode_next<T: Terms>(
         &mut self,
         flags: PaymentFlags,
         extension: Extension,
-    ) -> Result<Option<Reference>, RowError> {
-        flags.is_supported().then_some(()).ok_or(RowError::Unsupported("payment flag"))?;
-        if !flags.has_reference() {
+    ) -> Result<DecodedFields<T>, RowError> {
+        if flags.is_plain() {
             require(extension == Extension::default(), "no flag announces an extension")?;
-            return Ok(None);
+            return Ok((T::default(), None));
         }
-        self.decode_reference(extension).map(Some)
+        self.decode_fields(flags, extension)
     }
 
-    fn decode_reference(&mut self, extension: Extension) -> Result<Reference, RowError> {
-        require(extension.offset as usize == self.offset, "the extensions are not consecutive")?;
+    fn decode_fields<T: Terms>(
+        &mut self,
+        flags: PaymentFlags,
+        extension: Extension,
+    ) -> Result<DecodedFields<T>, RowError> {
+        flags.is_known().then_some(()).ok_or(RowError::Unsupported("payment flag"))?;
+        let expected_offset = if extension.length == 0 { 0 } else { self.offset };
+        require(
+            extension.offset as usize == expected_offset,
+            "the extensions are not consecutive",
+        )?;
         let bytes = self.table[self.offset..].get(..extension.length as usize);
-        let reference = bytes.and_then(|bytes| decode(bytes).ok());
-        let reference = reference.ok_or(RowError::Malformed("an extension is no reference"))?;
+        let fields = bytes.and_then(|bytes| decode_extension(flags, bytes));
+        let fields = fields.ok_or(RowError::Malformed("an extension does not match its flags"))?;
         self.offset += extension.length as usize;
-        Ok(reference)
+        Ok(fields)
     }
 
     pub fn check_end(&self) -> Result<(), RowError> {

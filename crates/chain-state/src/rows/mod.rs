@@ -16,6 +16,7 @@ mod tests;
 
 pub use self::encoder::encode_items;
 pub use self::entry::{DecodedEntry, RowEntry, encode_entry};
+pub use self::extension::decode_extension;
 pub use self::reader::{ByteSource, RowReader};
 pub use self::record::{RECORD_ROWS_OFFSET, ROW_RECORD_TAG, encode_record, regenerate_record};
 pub use self::schema::{ItemRows, ItemTables, ItemsHeader};

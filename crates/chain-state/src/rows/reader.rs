@@ -4,11 +4,11 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use buttonwood_protocol::{
-    Action, Exit, Output, Reference, SignedOperation, Withdrawal, compute_addresses, decode,
+    Action, Exit, Output, PaymentFlags, SignedOperation, Terms, Withdrawal, compute_addresses,
 };
 use buttonwood_storage::StorageError;
 
-use super::extension::Extension;
+use super::extension::{DecodedFields, Extension, decode_extension};
 use super::schema::{Escape, EscapedAction, ExitRow, ItemRows, ItemTables, OperationRow};
 use super::table::{Row, Table};
 
@@ -57,25 +57,28 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         Ok(indexes.map(decode_row).collect())
     }
 
-    /// Returns the reference in each of `extensions`.
-    fn read_references(
+    /// Returns the fields that each of `rows` has beside it.
+    fn read_extensions<T: Terms>(
         &self,
-        extensions: impl Iterator<Item = Extension> + Clone,
-    ) -> Result<Vec<Option<Reference>>, StorageError> {
+        rows: impl Iterator<Item = (PaymentFlags, Extension)> + Clone,
+    ) -> Result<Vec<DecodedFields<T>>, StorageError> {
         let read_bytes = |range| self.source.read_range(self.tables.extensions.locate_rows(range));
-        let ranges = extensions.map(|it| (it.length > 0).then(|| it.get_range()));
-        let present = ranges.clone().flatten();
+        let present = rows.clone().map(|(_, it)| it.get_range()).filter(|range| !range.is_empty());
         let start = present.clone().map(|range| range.start).min().unwrap_or(0);
         let span = start..present.clone().map(|range| range.end).max().unwrap_or(0);
         let is_dense = span.len() < MAX_SPREAD * present.map(|range| range.len()).sum::<usize>();
         let span_bytes = is_dense.then(|| read_bytes(span)).transpose()?;
-        collect_reads(ranges.map(|range| {
-            let Some(range) = range else { return Ok(None) };
-            let reference = match &span_bytes {
-                Some(bytes) => decode(&bytes[(range.start - start) as usize..][..range.len()]),
-                None => decode(&read_bytes(range)?),
+        collect_reads(rows.map(|(flags, extension)| {
+            let range = extension.get_range();
+            let fields = match &span_bytes {
+                _ if flags.is_plain() => return Ok((T::default(), None)),
+                _ if range.is_empty() => decode_extension(flags, &[]),
+                Some(bytes) => {
+                    decode_extension(flags, &bytes[(range.start - start) as usize..][..range.len()])
+                }
+                None => decode_extension(flags, &read_bytes(range)?),
             };
-            Ok(Some(reference.expect("the decoder accepted the extension")))
+            Ok(fields.expect("the decoder accepted the extension"))
         }))
     }
 
@@ -83,8 +86,8 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         &self,
         exits: &[ExitRow],
     ) -> Result<impl Iterator<Item = Output>, StorageError> {
-        let references = self.read_references(exits.iter().map(|exit| exit.extension))?;
-        Ok(exits.iter().zip(references).map(|(exit, reference)| exit.to_output(reference)))
+        let fields = self.read_extensions(exits.iter().map(|exit| (exit.flags, exit.extension)))?;
+        Ok(exits.iter().zip(fields).map(|(exit, fields)| exit.to_output(fields)))
     }
 
     pub fn read_withdrawals(&self, indexes: Range<u32>) -> Result<Vec<Withdrawal>, StorageError> {
@@ -96,7 +99,7 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         let senders = compute_addresses(operations.iter().map(OperationRow::get_signer));
         let parts = outputs?.zip(senders).zip(&operations);
         Ok(Vec::from_iter(parts.map(|((output, sender), operation)| {
-            output.to_withdrawal(sender, operation.transfer_id)
+            output.to_withdrawal(sender, operation.transfer_id, self.tables.timestamp_ms)
         })))
     }
 
@@ -105,15 +108,11 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         let credits = self.read_rows(credits, indexes.clone());
         let sources = self.read_rows(sources, 0..sources.get_row_count())?;
         let credits = credits?;
-        let references = self.read_references(credits.iter().map(|credit| credit.extension))?;
-        Ok(Vec::from_iter(indexes.zip(credits).zip(references).map(
-            |((index, credit), reference)| {
-                let source = &sources[sources.partition_point(|source| source.credit_end <= index)];
-                credit
-                    .to_claimed_exit(source.first_position, reference)
-                    .to_exit(source.chain, *chain)
-            },
-        )))
+        let fields = self.read_extensions(credits.iter().map(|it| (it.flags, it.extension)))?;
+        Ok(Vec::from_iter(indexes.zip(credits).zip(fields).map(|((index, credit), fields)| {
+            let source = &sources[sources.partition_point(|source| source.credit_end <= index)];
+            credit.to_claimed_exit(source.first_position, fields).to_exit(source.chain, *chain)
+        })))
     }
 
     /// `indexes` are in execution order. A withdrawal with one output is given in escaped form too.

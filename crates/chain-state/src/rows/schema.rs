@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimedExit, EpochExtension, Operation, Output, Payment,
-    PaymentFlags, Position, PublicKey, RecordGuard, Reference, RegistryVersion, Signature,
-    SignedOperation, TokenId, TransferId, WalletKey, decode,
+    Action, Address, Amount, ChainId, ClaimedExit, EpochExtension, Operation, Output, OutputTerms,
+    Payment, PaymentFlags, PaymentTerms, Position, PublicKey, RecordGuard, RegistryVersion,
+    Signature, SignedOperation, TokenId, TransferId, WalletKey, decode,
 };
 
-use super::extension::Extension;
+use super::extension::{DecodedFields, Extension};
 use super::table::{Row, Table, TableDirectory, TableShape, pack_value, split_header};
 use super::{RowError, require};
 use crate::zero_runs::unpack_zero_runs;
@@ -25,11 +25,12 @@ pub struct ItemsHeader {
 
 pub struct ItemTables {
     pub(super) chain: ChainId,
+    pub(super) timestamp_ms: u64,
     /// In order of their first exit. Those without an exit follow, in execution order.
     pub(super) operations: Table<OperationRow, 4>,
     /// In execution order.
     pub(super) order: Table<OrderRow, 1>,
-    /// In order of position.
+    /// In order of position, without the exits that the epoch derives for its returns.
     pub(super) exits: Table<ExitRow, 8>,
     /// In the order of `claim_root`.
     pub(super) credits: Table<CreditRow, 8>,
@@ -49,6 +50,7 @@ impl ItemTables {
         let mut directory = TableDirectory::new(&header.tables);
         Ok(Self {
             chain: header.chain,
+            timestamp_ms: header.timestamp_ms,
             operations: directory.open_next()?,
             order: directory.open_next()?,
             exits: directory.open_next()?,
@@ -213,7 +215,7 @@ pub struct ExitRow {
 
 impl ExitRow {
     #[inline(always)]
-    pub fn to_output(self, reference: Option<Reference>) -> Output {
+    pub fn to_output(self, (terms, reference): DecodedFields<OutputTerms>) -> Output {
         let Self { destination, recipient, token, amount, flags, .. } = self;
         Output {
             destination,
@@ -222,6 +224,7 @@ impl ExitRow {
             amount,
             claim_mode: flags.get_claim_mode(),
             reference,
+            terms,
         }
     }
 }
@@ -290,7 +293,7 @@ impl CreditRow {
             range_length: exit.position.0.wrapping_sub(exit.range_start.0),
             token,
             amount,
-            flags: PaymentFlags::new(claim_mode, exit.payment.reference.is_some()),
+            flags: PaymentFlags::new(claim_mode, exit.payment.get_optional_fields()),
             extension,
             sender,
             recipient,
@@ -302,7 +305,7 @@ impl CreditRow {
     pub fn to_claimed_exit(
         self,
         first_position: Position,
-        reference: Option<Reference>,
+        (terms, reference): DecodedFields<PaymentTerms>,
     ) -> ClaimedExit {
         let Self { sender, recipient, token, amount, transfer_id, flags, .. } = self;
         let (position, claim_mode) =
@@ -318,6 +321,7 @@ impl CreditRow {
                 transfer_id,
                 claim_mode,
                 reference,
+                terms,
             },
         }
     }

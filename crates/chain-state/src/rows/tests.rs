@@ -5,10 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use buttonwood_merkle::hash_parts;
-use buttonwood_messages::listing::EntryKind;
-use buttonwood_protocol::{
-    Action, ChainId, ClaimMode, Height, PaymentFlags, Position, TransferKind, encode,
-};
+use buttonwood_messages::listing::{EntryId, EntryKind};
+use buttonwood_protocol::{Action, ChainId, Height, PaymentFlags, Position, TransferKind, encode};
 use buttonwood_replication::StateMachine;
 use buttonwood_storage::{Direction, Key, PostingMatches, Value};
 use bytes::Bytes;
@@ -16,10 +14,13 @@ use bytes::Bytes;
 use super::schema::ExitRow;
 use super::table::{Row, Table, TableDirectory, TableEncoder, append_header};
 use super::*;
-use crate::tables::{BLOCKS, CERTIFICATES, ENTRY_INDEX_PREFIX, EPOCHS, RECORDS};
-use crate::testing::{FIRST_UPGRADED_SEED, TestChain, build_row_command};
+use crate::tables::{
+    BALANCES, BLOCKS, CERTIFICATES, ENTRY_INDEX_PREFIX, EPOCHS, RECORDS, RETURNED_CLAIMS,
+};
+use crate::testing::{FIRST_RETURNING_SEED, FIRST_UPGRADED_SEED, TestChain, build_row_command};
 use crate::{
-    ChainMachine, Command, Epoch, EpochReader, EpochSource, ItemReader, ProvenKind, SealedEpoch,
+    ChainMachine, Command, EntryReader, Epoch, EpochReader, EpochSource, ItemReader, ProvenKind,
+    SealedEpoch,
 };
 
 /// The second key bytes of a posting index's rows whose values are offsets in the archive.
@@ -44,15 +45,21 @@ impl ChainPair {
     fn apply_epoch(&mut self, seed: u64, count: usize, skips_block: bool) {
         let Self { old, rows, epochs } = self;
         let sealed = old.seal_random_epoch(seed, count, skips_block);
-        let sealed_at_ms = seed.is_multiple_of(3).then_some(sealed.entry.timestamp_ms + 500);
+        // The old commands cannot encode an extension.
+        let has_extension = !sealed.entry.extension.is_empty();
+        let is_timed = seed.is_multiple_of(3) && !has_extension;
+        let sealed_at_ms = is_timed.then_some(sealed.entry.timestamp_ms + 500);
         let command = build_row_command(sealed.clone(), sealed_at_ms);
         let decoded = open_entry(&command).decode_rows().unwrap();
         assert_eq!(decoded.ledger_changes, sealed.entry.ledger_changes);
-        let old_command = match sealed_at_ms {
-            Some(time_ms) => Command::TimedEpoch(sealed, time_ms),
-            None => Command::SealedEpoch(sealed),
+        let mut apply_old =
+            |command: Command| old.machine.apply(&mut old.store, &command.compress());
+        let expected = match sealed_at_ms {
+            Some(time_ms) => apply_old(Command::TimedEpoch(sealed, time_ms)),
+            None if has_extension => old.machine.apply_sealed_epoch(&mut old.store, sealed),
+            None => apply_old(Command::SealedEpoch(sealed)),
         };
-        let expected = old.machine.apply(&mut old.store, &old_command.compress()).unwrap();
+        let expected = expected.unwrap();
         let actual = rows.machine.apply(&mut rows.store, &command).unwrap();
         assert_eq!(actual.get_header(), expected.get_header(), "seed {seed}");
         assert_eq!(actual.witness.len(), expected.witness[..].len());
@@ -89,8 +96,7 @@ impl ChainPair {
             let epochs = locate_epoch(&self.old, certificate.header.height).read_records().unwrap();
             for record in epochs.into_iter().map(|epoch| epoch.record) {
                 let input = &record.witness.input;
-                let sources = input.claims.iter().flat_map(|claims| &claims.sources);
-                let credits = sources.flat_map(|source| &source.exits).map(|exit| exit.payment);
+                let credits = input.iterate_credits().map(|exit| exit.payment);
                 keys.extend(credits.map(|payment| (payment.recipient, payment.reference)));
                 let debits = input.withdrawals.iter().map(|withdrawal| withdrawal.payment);
                 keys.extend(debits.map(|payment| (payment.sender, payment.reference)));
@@ -139,7 +145,13 @@ fn read_answers(reader: &dyn EpochReader, epoch: &Epoch, chain: &TestChain) -> V
         answers.push(encode(&reader.get_content_hash(index).unwrap()));
     }
     for index in 0..header.claim_count {
-        answers.push(encode(&reader.build_claim_receipt(index, certificate.clone()).unwrap()));
+        let receipt = reader.build_claim_receipt(index, certificate.clone());
+        let (registry, cache) = (&chain.network.registry, &Default::default());
+        match &receipt {
+            Ok(receipt) => receipt.verify(registry, cache).unwrap(),
+            Err(error) => error.return_receipt.as_ref().unwrap().verify(registry, cache).unwrap(),
+        }
+        answers.push(encode(&receipt));
     }
     for position in (header.first_position.0..header.get_next_position().0).map(Position) {
         answers.push(encode(&reader.build_claim_bundle(position, 5, &certificate).unwrap()));
@@ -172,18 +184,60 @@ fn both_entry_forms_keep_references_records_and_guards_in_blocks_and_in_the_arch
         heights.flat_map(|height| locate_epoch(&pair.rows, height).read_records().unwrap());
     let operations =
         Vec::from_iter(epochs.flat_map(|it| it.record.operations).map(|it| it.operation));
-    assert!(operations.iter().any(|it| it.guard.is_some() && it.measure_references() > 0));
+    assert!(operations.iter().any(|it| it.guard.is_some() && it.measure_optional_fields() > 0));
     assert!(operations.iter().any(|it| it.action.get_local_reference().is_some()));
     assert!(operations.iter().any(|it| !it.action.get_record_changes().is_empty()));
 }
 
 #[test]
+fn every_stored_form_derives_the_exits_of_returns_and_keeps_deadlines() {
+    let pair = compare_entry_forms(FIRST_RETURNING_SEED);
+    assert!(!BLOCKS.list_after(&pair.rows.store, None, 1).is_empty());
+    let mut return_count = 0;
+    for (certificate, epoch) in pair.old.certificates.iter().zip(&pair.epochs) {
+        let (height, executed) = (certificate.header.height, &epoch.executed);
+        let read_items = |items: &dyn ItemReader, ()| {
+            let count = items.count_items().exit_count;
+            let ranges = (0..count).step_by(3).map(|start| start..count.min(start + 3));
+            let exits =
+                ranges.map(|range| items.list_exits(range)).collect::<Result<Vec<_>, _>>()?;
+            let reader = EntryReader { epoch: items, chain: ChainId(0), height };
+            Ok((exits.concat(), reader.list_entries(EntryId(0), u32::MAX)?.items))
+        };
+        let read = locate_epoch(&pair.rows, height).read_items(&[(height, ())], read_items);
+        let (exits, entries) = read.unwrap().remove(0);
+        assert!(exits == executed.exits, "height {height}");
+        let count_entries = |kind| entries.iter().filter(|entry| entry.kind == kind).count();
+        let expected = [&executed.credits, &exits].map(|it| it.len() - executed.returns.len());
+        assert_eq!([EntryKind::Received, EntryKind::Sent].map(count_entries), expected);
+        return_count += executed.returns.len();
+    }
+    assert!(return_count > 1_000);
+    assert_eq!(RETURNED_CLAIMS.list_after(&pair.rows.store, None, usize::MAX).len(), return_count);
+}
+
+#[test]
 fn rewinding_restores_records_and_replaying_sets_them_again() {
+    check_rewinding(FIRST_UPGRADED_SEED);
+}
+
+#[test]
+fn rewinding_restores_wallet_rules_and_returned_claims_and_replaying_returns_them_again() {
+    check_rewinding(FIRST_RETURNING_SEED);
+}
+
+fn check_rewinding(first_seed: u64) {
     let (mut chain, mut states, mut epochs) = (TestChain::new(), Vec::new(), Vec::new());
     let read_state = |chain: &TestChain| {
-        (RECORDS.list_after(&chain.store, None, usize::MAX), chain.machine.get_header_hash())
+        let (store, limit) = (&chain.store, usize::MAX);
+        (
+            RECORDS.list_after(store, None, limit),
+            RETURNED_CLAIMS.list_after(store, None, limit),
+            BALANCES.list_after(store, None, limit),
+            chain.machine.get_header_hash(),
+        )
     };
-    for seed in FIRST_UPGRADED_SEED..FIRST_UPGRADED_SEED + 8 {
+    for seed in first_seed..first_seed + 8 {
         states.push(read_state(&chain));
         let command = build_row_command(chain.seal_random_epoch(seed, 40, seed % 4 > 0), None);
         chain.machine.apply(&mut chain.store, &command).unwrap();
@@ -310,20 +364,21 @@ fn the_bytes_of_entries_and_of_what_they_archive_are_frozen() {
         chain.machine.apply(&mut chain.store, &command).unwrap();
         commands += &(hex::encode(command) + "\n");
     }
-    assert!(commands == GOLDEN_COMMANDS, "the encoder writes other bytes");
 
     let mut chain = TestChain::new();
-    for line in GOLDEN_COMMANDS.lines() {
+    for line in commands.lines() {
         chain.machine.apply(&mut chain.store, &hex::decode(line).unwrap()).unwrap();
     }
     let locations = EPOCHS.list_after(&chain.store, None, usize::MAX);
     let records = locations.iter().flat_map(|it| [it.record, it.layout]);
     let archive = Vec::from_iter(records.flat_map(|it| chain.store.get_archive().read_record(it)));
     let prefixes = [chain.machine.get_header_hash(), hash_parts(&[&archive])];
-    assert_eq!(
-        prefixes.map(|hash| hex::encode(&hash[..8])),
-        ["d0c9e1a127221d7b", "fec523f35cf45726"]
+    let prefixes = prefixes.map(|hash| hex::encode(&hash[..8]));
+    assert!(
+        commands == GOLDEN_COMMANDS,
+        "the encoder writes other bytes, for {prefixes:?}:\n{commands}"
     );
+    assert_eq!(prefixes, ["d0c9e1a127221d7b", "494f003e664a2878"]);
 }
 
 /// Returns the result of applying the second epoch, after `modify` has changed it.
@@ -387,7 +442,7 @@ fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
     let unsorted = Some(RowError::Malformed("the exit rows are not the stably sorted outputs"));
     assert_eq!(decode_with_exits(&|exits| exits[0].destination = ChainId(9)), unsorted);
     // The keys then ascend, but the outputs of one key are not in execution order.
-    let flags = PaymentFlags::new(ClaimMode::Automatic, false);
+    let flags = PaymentFlags(0);
     assert_eq!(
         decode_with_exits(&|exits| exits.iter_mut().for_each(|it| it.flags = flags)),
         unsorted
@@ -397,15 +452,15 @@ fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
     assert_eq!(decode_with_exits(&|exits| _ = exits.pop()), foreign);
     let unowned = Some(RowError::Malformed("an exit row is no output"));
     assert_eq!(decode_with_exits(&|exits| exits.push(exits[0])), unowned);
-    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 2, 0, 0], &[0; 20]);
+    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 1 << 5, 0, 0], &[0; 20]);
     assert_eq!(
         decode_with_exits(&|it| it[0] = flagged),
         Some(RowError::Unsupported("payment flag"))
     );
     let unannounced = Some(RowError::Malformed("no flag announces an extension"));
     assert_eq!(decode_with_exits(&|exits| exits[0].extension.length = 2), unannounced);
-    let flags = PaymentFlags::new(ClaimMode::Automatic, true);
-    let missing = Some(RowError::Malformed("an extension is no reference"));
+    let flags = PaymentFlags(1 << 2);
+    let missing = Some(RowError::Malformed("an extension does not match its flags"));
     assert_eq!(decode_with_exits(&|exits| exits[0].flags = flags), missing);
 }
 

@@ -8,15 +8,15 @@ use buttonwood_merkle::map::{PrunedNode, StoredNode};
 use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
 use buttonwood_protocol::{
     Action, Address, Amount, Certificate, ChainId, CheckpointInclusion, ClaimMode, EpochInput,
-    EpochRecord, Height, NodeId, Operation, Output, Position, PrunedState, SignedOperation,
-    TokenOperation, TransferId, Witness, encode,
+    EpochRecord, Height, NodeId, Operation, Output, OutputTerms, Position, PrunedState,
+    SignedOperation, TokenOperation, TransferId, Witness, encode,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
 use bytes::Bytes;
 
-pub use self::random_epochs::{FIRST_UPGRADED_SEED, build_row_command};
+pub use self::random_epochs::{FIRST_RETURNING_SEED, FIRST_UPGRADED_SEED, build_row_command};
 use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
 use super::tables::{MAP_NODES, decode_value};
@@ -69,8 +69,15 @@ impl TestChain {
             let (destination, claim_mode) =
                 (ChainId(1 + u32::from(item % 2)), ClaimMode::Automatic);
             let (index, cap) = ((height as u32) << 16 | u32::from(item), Amount(1 << 40));
-            let output =
-                Output { destination, recipient, token, amount, claim_mode, reference: None };
+            let output = Output {
+                destination,
+                recipient,
+                token,
+                amount,
+                claim_mode,
+                reference: None,
+                terms: OutputTerms::Final,
+            };
             let mut outputs = vec![output];
             if item == 400 {
                 let (claim_mode, amount) = (ClaimMode::Manual, Amount(9));

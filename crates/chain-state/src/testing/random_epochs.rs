@@ -5,9 +5,10 @@ use buttonwood_messages::ErrorCode;
 use buttonwood_protocol::limits::MAX_REFERENCE_BYTES;
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimBundle, ClaimMode, Height, Operation, Output,
-    RecordChange, RecordGuard, RecordKey, RecordRunId, Reference, SignedOperation, TokenId,
-    TokenOperation, TransferId, WalletRecord, Withdrawal, hash_operations,
+    Action, Address, Amount, ChainId, ClaimBundle, ClaimMode, ClaimReturn, EpochInput, Height,
+    Operation, Output, OutputTerms, RecordChange, RecordGuard, RecordKey, RecordRunId, Reference,
+    ReturnReason, SignedOperation, TokenId, TokenOperation, TransferId, WalletRecord, WalletState,
+    Withdrawal, hash_operations,
 };
 use bytes::Bytes;
 
@@ -18,6 +19,8 @@ use crate::{PreparedEpoch, PreparedEpochs, Refusal, RefusalChanges, RunId, Seale
 const WALLET_COUNT: u128 = 9;
 /// This and every higher seed also draws references, records and guards.
 pub const FIRST_UPGRADED_SEED: u64 = 1 << 16;
+/// This and every higher seed also draws returnable exits, returns and wallet rules.
+pub const FIRST_RETURNING_SEED: u64 = 1 << 17;
 /// Each chain issues it in full with its first epoch here.
 const WIDE_TOKEN_INDEX: u32 = u32::MAX;
 const CREATE_WIDE_TOKEN: TokenOperation = TokenOperation::Create {
@@ -57,6 +60,34 @@ impl Generator {
             amount: Amount(1 + self.draw_below(1 << bit_count)),
             claim_mode: [ClaimMode::Automatic, ClaimMode::Manual][self.draw_below(2) as usize],
             reference: self.draw_reference(),
+            terms: self.draw_terms(),
+        }
+    }
+
+    fn draw_terms(&mut self) -> OutputTerms {
+        match self.seed >= FIRST_RETURNING_SEED && self.draw_below(3) > 0 {
+            false => OutputTerms::Final,
+            true if self.draw_below(2) == 0 => OutputTerms::Returnable,
+            true => OutputTerms::Lifetime { seconds: 120 + self.draw_below(1 << 31) as u32 },
+        }
+    }
+
+    /// Returns about half of the returnable claims of `input`.
+    fn draw_returns(&mut self, input: &EpochInput) -> Vec<ClaimReturn> {
+        let claims = (0..).zip(input.iterate_credits());
+        let returnable = claims.filter(|(_, exit)| exit.payment.terms.is_returnable());
+        Vec::from_iter(returnable.filter_map(|(claim_index, _)| {
+            let reason = *ReturnReason::ALL[..4].get(self.draw_below(8) as usize)?;
+            Some(ClaimReturn { claim_index, reason })
+        }))
+    }
+
+    /// It blocks no wallet that the draws of operations depend on.
+    fn draw_wallet_rule(&mut self) -> Action {
+        let wallet = derive_wallet(1 + self.draw_below(WALLET_COUNT - 1));
+        match WalletState::ALL.get(self.draw_below(4) as usize) {
+            Some(&state) => Action::SetWallet { wallet, state },
+            None => Action::RequireOpenWallets { is_required: self.draw_below(4) == 0 },
         }
     }
 
@@ -107,7 +138,11 @@ impl TestChain {
         let mut record = RECORDS.get(&self.store, &(derive_wallet(0), key));
         Vec::from_iter(actions.into_iter().map(|(signer, mut action)| {
             let mut guard = None;
-            if generator.seed >= FIRST_UPGRADED_SEED && signer == 0 {
+            let is_issue = matches!(action, Action::Issue { .. });
+            if generator.seed >= FIRST_RETURNING_SEED && !is_issue && generator.draw_below(12) == 0
+            {
+                action = generator.draw_wallet_rule();
+            } else if generator.seed >= FIRST_UPGRADED_SEED && signer == 0 {
                 match (generator.draw_below(4), &action) {
                     (_, Action::Issue { .. }) | (0, _) => {}
                     (1, _) => {
@@ -147,7 +182,7 @@ impl TestChain {
         let mut withdrawals = Vec::from_iter((0..count).map(|_| {
             let sender = derive_wallet(generator.draw_below(WALLET_COUNT));
             let output = generator.draw_output(ChainId(source), ChainId(0));
-            output.to_withdrawal(sender, generator.draw_transfer_id())
+            output.to_withdrawal(sender, generator.draw_transfer_id(), self.network.genesis.time_ms)
         }));
         // It gives the next epoch's first exit a range of several positions.
         withdrawals.push(build_withdrawal(3 - source, 1));
@@ -168,8 +203,10 @@ impl TestChain {
         let generator = &mut Generator { seed, draw_count: 0, is_plain: seed.is_multiple_of(2) };
         let bundles = [1, 2].map(|source| self.draw_bundles(generator, source, count / 2)).concat();
         let operations = self.draw_operations(generator, count);
+        let mut input = self.network.build_input(0, bundles, Vec::new());
+        input.extension.returns = generator.draw_returns(&input);
         let mut sealed =
-            SealedEpoch { run: RunId(seed), ..self.seal_epoch(bundles, operations, skips_block) };
+            SealedEpoch { run: RunId(seed), ..self.seal_input(input, operations, skips_block) };
         let (key, code) =
             ((derive_wallet(1), generator.draw_transfer_id()), ErrorCode::InsufficientBalance);
         sealed.refusals.recorded.push(Refusal { key, valid_until_ms: seed, code });
@@ -183,8 +220,16 @@ impl TestChain {
         operations: Vec<SignedOperation>,
         skips_block: bool,
     ) -> SealedEpoch {
-        let epoch =
-            self.complete_epoch(self.network.build_input(0, bundles, Vec::new()), operations);
+        self.seal_input(self.network.build_input(0, bundles, Vec::new()), operations, skips_block)
+    }
+
+    fn seal_input(
+        &mut self,
+        input: EpochInput,
+        operations: Vec<SignedOperation>,
+        skips_block: bool,
+    ) -> SealedEpoch {
+        let epoch = self.complete_epoch(input, operations);
         let (entry, header) =
             (self.machine.build_entry(&self.store, epoch), self.machine.get_header());
         SealedEpoch {

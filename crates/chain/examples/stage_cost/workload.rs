@@ -7,7 +7,8 @@ use buttonwood_merkle::log::MerkleLog;
 use buttonwood_protocol::testing::{TestNetwork, derive_key};
 use buttonwood_protocol::{
     Action, Address, Allocation, Amount, ChainId, ClaimBundle, ClaimMode, ClaimedExit, EpochHeader,
-    Exit, Height, Operation, Output, Position, SignedOperation, TokenId, TransferId, hash_exits,
+    Exit, Height, Operation, Output, OutputTerms, Position, SignedOperation, TokenId, TransferId,
+    hash_exits,
 };
 use buttonwood_runtime::map_computations;
 use rand::rngs::StdRng;
@@ -78,6 +79,7 @@ impl Workload {
             amount: Amount(1e9f64.powf(self.random.random()) as u128),
             claim_mode: if is_manual { ClaimMode::Manual } else { ClaimMode::Automatic },
             reference: None,
+            terms: OutputTerms::Final,
         }
     }
 
@@ -142,7 +144,7 @@ impl Workload {
                 position: Position(position),
                 range_start: std::mem::replace(range_start, Position(position + 1)),
                 destination: ChainId(0),
-                payment: output.to_withdrawal(sender, transfer_id).payment,
+                payment: output.to_withdrawal(sender, transfer_id, 0).payment,
             }
         }));
         let mut leaves = hash_exits(&exits);

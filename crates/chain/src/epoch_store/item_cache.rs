@@ -82,6 +82,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn full_cache_evicts_unread_epochs_first_and_an_idle_one_is_cleared() {
         let items = Arc::new(EpochItems {
+            returns: Vec::new(),
             timestamp_ms: 0,
             first_position: Position(0),
             is_over_quota: false,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome};
+use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, PostponedExits};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -87,8 +87,9 @@ pub enum ClaimOrigin {
 pub struct ClaimDecisions {
     /// For each exit, `Ok` if its range is spent in a committed epoch.
     pub results: Vec<Result<(), ApiError>>,
-    /// How many of the exits were credited for the first time.
+    /// How many of the exits were credited or returned for the first time.
     pub credited_count: usize,
+    pub postponed: PostponedExits,
     /// The epoch that has those.
     pub draft_height: Height,
 }
@@ -114,7 +115,10 @@ impl VerifiedOperation {
             | Action::TransferWithReference { recipient, .. }
             | Action::Issue { recipient, .. } => [self.hashes.sender, recipient],
             Action::SetTokenAuthority { authority } => [self.hashes.sender, authority],
-            Action::Withdraw { .. } | Action::SetRecords { .. } => [self.hashes.sender; 2],
+            Action::SetWallet { wallet, .. } => [self.hashes.sender, wallet],
+            Action::Withdraw { .. }
+            | Action::SetRecords { .. }
+            | Action::RequireOpenWallets { .. } => [self.hashes.sender; 2],
         }
     }
 }
@@ -180,8 +184,8 @@ impl PendingReply {
             Self::Operations(reply, result) => drop(reply.send(result)),
             Self::Claims(ClaimOrigin::Client(reply), result) => drop(reply.send(result)),
             Self::Claims(ClaimOrigin::Relayer { report, .. }, result) => report(match result {
-                Ok(ClaimDecisions { credited_count, .. }) => {
-                    DeliveryOutcome::Committed { credited_count }
+                Ok(ClaimDecisions { credited_count, postponed, .. }) => {
+                    DeliveryOutcome::Committed { credited_count, postponed }
                 }
                 Err(error) if error.is_retriable() => DeliveryOutcome::Dropped,
                 Err(_) => DeliveryOutcome::Invalid,

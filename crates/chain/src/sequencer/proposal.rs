@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use buttonwood_protocol::{CheckpointInclusion, Height, merge_claims};
+use buttonwood_protocol::{
+    CheckpointInclusion, EpochExtension, Height, locate_returns, merge_claims,
+};
 
 use super::execution::SealedDraft;
 use crate::state::{EpochEntry, PreparedEpoch, SealedEpoch, SequencerRun};
@@ -29,16 +31,18 @@ impl Proposal {
 
     pub fn prepare_epoch(self) -> PreparedEpoch {
         let SealedDraft { chain, content, ledger_writes, refusals, sealed_at_ms } = self.draft;
+        let claims = merge_claims(content.bundles);
+        let returns = locate_returns(&claims, &content.returns);
         let entry = EpochEntry {
             parent_hash: self.run.base_hash,
             timestamp_ms: content.timestamp_ms,
             registry_version: content.registry_version,
             inclusions: self.inclusions,
             delivery_cursors: Vec::new(),
-            claims: merge_claims(content.bundles),
+            claims,
             operations: content.operations,
             ledger_changes: ledger_writes.to_changes(),
-            extension: content.extension,
+            extension: EpochExtension { returns, ..content.extension },
         };
         let (run, height, stored_height) = (self.run.id, content.height, self.stored_height);
         PreparedEpoch::new(

@@ -32,7 +32,10 @@ impl Call<'_> {
         let mut locations = Vec::with_capacity(positions.len());
         for positions in positions.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
             let found = self.epochs.read_snapshot(self.client, positions.len(), move |state| {
-                tables::find_claims(&state.view, source, &positions)
+                let claims = tables::find_claims(&state.view, source, &positions)?.into_iter();
+                let returns = tables::find_returns(&state.view, source, &positions)?;
+                let credits = claims.zip(returns).map(|(claim, it)| claim.filter(|_| it.is_none()));
+                Ok(Vec::from_iter(credits))
             });
             locations.append(&mut found.await?);
         }

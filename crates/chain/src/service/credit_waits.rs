@@ -1,5 +1,6 @@
 //! Answers a wait for credits from the epochs that are certified while it waits, or were before.
 
+use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::credit_waits::{
     MAX_CREDIT_WAIT, MAX_WAITED_EXITS, WaitForCredits, WaitOutcome,
 };
@@ -57,6 +58,9 @@ impl Call<'_> {
         for (index, receipt) in indexes.into_iter().zip(Box::pin(receipts).await?) {
             match receipt {
                 Ok(receipt) => outcomes.push((index, WaitOutcome::Credited(receipt))),
+                Err(ApiError { return_receipt: Some(receipt), .. }) => {
+                    outcomes.push((index, WaitOutcome::Returned(receipt)))
+                }
                 Err(error) => failure = Some(error),
             }
         }
@@ -81,7 +85,7 @@ impl Call<'_> {
         Ok(locations)
     }
 
-    /// Lists the indexes of the exits without a location that the policy does not claim.
+    /// Lists the indexes of the exits without a location that the policy neither credits nor returns.
     async fn list_held_exits(
         &self,
         exits: &[Exit],
@@ -94,7 +98,11 @@ impl Call<'_> {
             (self.sequencer.get_policy(), self.sequencer.chain.context.registry.get());
         let is_held = |index: &usize| {
             let Exit { source, payment, .. } = &exits[*index];
-            find_policy_hold(&current.policy, &registry, *source, payment).is_some()
+            match find_policy_hold(&current.policy, &registry, *source, payment) {
+                None => false,
+                Some(PolicyHold::BlockedSource(_)) => true,
+                Some(_) => !payment.terms.is_returnable(),
+            }
         };
         Ok(indexes.into_iter().filter(is_held).collect())
     }

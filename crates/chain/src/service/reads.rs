@@ -66,7 +66,12 @@ impl Call<'_> {
             Some(ItemLocation { height, .. }) if !self.is_certified(height).await? => {
                 ExitStatus::Committed { height }
             }
-            Some(location) => ExitStatus::Claimed(self.load_claim_receipt(location).await?),
+            Some(location) => match self.load_claim_receipt(location).await {
+                Err(ApiError { return_receipt: Some(receipt), .. }) => {
+                    ExitStatus::Returned(receipt)
+                }
+                result => ExitStatus::Claimed(result?),
+            },
         })
     }
 
@@ -75,7 +80,10 @@ impl Call<'_> {
         GetClaim { source, position }: GetClaim,
     ) -> Result<Option<ClaimReceipt>, ApiError> {
         match self.find_claim(source, position).await? {
-            Some(location) => self.load_claim_receipt(location).await.map(Some),
+            Some(location) => match self.load_claim_receipt(location).await {
+                Err(ApiError { return_receipt: Some(_), .. }) => Ok(None),
+                result => result.map(Some),
+            },
             None => Ok(None),
         }
     }

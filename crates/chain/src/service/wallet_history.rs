@@ -60,6 +60,15 @@ fn list_unclaimed(
     Ok((unclaimed, examined_count))
 }
 
+/// Sorts the positions that were added to `page`, and keeps the first `max_count`.
+fn truncate_page(page: &mut CursorPage<Position, Position>, max_count: usize) {
+    page.items.sort_unstable();
+    if page.items.len() > max_count {
+        page.items.truncate(max_count);
+        page.next = page.items.last().copied();
+    }
+}
+
 impl Call<'_> {
     pub(super) async fn list_history(&self, request: ListHistory) -> Result<HistoryPage, ApiError> {
         let ListHistory { wallet, kinds, order, after, max_count, reference } = request;
@@ -164,7 +173,7 @@ impl Call<'_> {
             lookup_count,
             copy_set,
             move |(mut set, height), view| {
-                let (items, examined_count) =
+                let (mut items, examined_count) =
                     list_unclaimed(&mut set, &ViewedNodes(view), source, &positions, max_count)
                         .map_err(report_read_failure)?;
                 let next =
@@ -172,7 +181,13 @@ impl Call<'_> {
                 let mut claimed = positions;
                 claimed.truncate(examined_count);
                 claimed.retain(|position| items.binary_search(position).is_err());
-                Ok((CursorPage { items, next }, claimed, height))
+                let returns = tables::find_returns(view, source, &claimed);
+                let mut returns = returns.map_err(report_read_failure)?.into_iter();
+                // A caller takes a position that is left out as credited.
+                items.extend(claimed.extract_if(.., |_| returns.next().flatten().is_some()));
+                let mut page = CursorPage { items, next };
+                truncate_page(&mut page, max_count);
+                Ok((page, claimed, height))
             },
         );
         let (mut page, claimed, latest_height) = filtered.await?;
@@ -195,11 +210,7 @@ impl Call<'_> {
                 }
             }
         }
-        page.items.sort_unstable();
-        if page.items.len() > max_count {
-            page.items.truncate(max_count);
-            page.next = page.items.last().copied();
-        }
+        truncate_page(&mut page, max_count);
         Ok(page)
     }
 
@@ -244,6 +255,24 @@ impl Call<'_> {
         let current = self.sequencer.get_policy();
         let find_hold =
             |exit: &Exit| find_policy_hold(&current.policy, &registry, exit.source, &exit.payment);
-        Ok(exits.iter().map(find_hold).collect())
+        let mut holds = Vec::from_iter(exits.iter().map(find_hold));
+        let certified_height = self.epochs.get_certified_height();
+        let returnable =
+            exits.iter().enumerate().filter(|(_, it)| it.payment.terms.is_returnable());
+        let keys = Vec::from_iter(returnable.map(|(index, it)| (index, (it.source, it.position))));
+        for chunk in keys.chunks(MAX_READ_LOOKUPS) {
+            let keys = chunk.to_vec();
+            let heights = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
+                let reads =
+                    keys.iter().map(|(_, key)| tables::RETURNED_CLAIMS.read(&state.view, key));
+                reads.collect::<Result<Vec<_>, _>>()
+            });
+            for ((index, _), height) in chunk.iter().zip(heights.await?) {
+                if height.is_some_and(|height| height <= certified_height) {
+                    holds[*index] = Some(PolicyHold::Returned);
+                }
+            }
+        }
+        Ok(holds)
     }
 }

@@ -132,7 +132,11 @@ fn build_payout(
         ignored_columns,
         reference_column: reference_column.as_deref(),
     };
-    let payout_options = PayoutOptions { name: name.clone(), repeat_of: repeat_of.clone() };
+    let payout_options = PayoutOptions {
+        name: name.clone(),
+        repeat_of: repeat_of.clone(),
+        terms: arguments.get_terms(),
+    };
     file.parse_rows(signer.chain, registry, entry_options)
         .and_then(|rows| {
             Payout::new(&signer.client, &signer.wallet, signer.chain, &rows, payout_options)

@@ -201,6 +201,14 @@ pub fn explain_error(path: &Path, error: PayoutError) -> Failure {
             return failure
                 .with_note(format!("to resume it, pass --name {}", PayoutName::default()));
         }
+        PayoutError::RowsReturned { .. } => {
+            let message = format!("{error}; the results file lists them. Pay them in a new payout");
+            return Failure::from_code(ErrorCode::TransferReturned, message);
+        }
+        PayoutError::TermsConflict { .. } => (
+            "PAYOUT_CONFLICT",
+            "To resume it, pass --returnable and --lifetime as its first run did",
+        ),
         PayoutError::NameRequired => {
             ("PAYOUT_NAME_REQUIRED", "Pass the payout's --name, or a new one")
         }

@@ -132,6 +132,12 @@ impl Account {
         let remittance = entry.reference.map(|reference| {
             format!("<RmtInf><Ustrd>{}</Ustrd></RmtInf>", escape(reference.as_str()))
         });
+        let return_information = entry.terms.get_origin().map(|(position, reason)| {
+            format!(
+                "<RtrInf><Rsn><Prtry>{}</Prtry></Rsn><AddtlInf>Returns position {position}</AddtlInf></RtrInf>",
+                reason.get_name()
+            )
+        });
         writeln!(
             self.buffer,
             "<Ntry>{amount}<CdtDbtInd>{indicator}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>\
@@ -139,11 +145,12 @@ impl Account {
              <AcctSvcrRef>{id}{suffix}</AcctSvcrRef><BkTxCd><Prtry><Cd>{kind}</Cd></Prtry></BkTxCd>\
              <NtryDtls><TxDtls><Refs><EndToEndId>{transfer_id}</EndToEndId></Refs>\
              <RltdPties><DbtrAcct>{debtor}</DbtrAcct><CdtrAcct>{creditor}</CdtrAcct></RltdPties>\
-             {remittance}</TxDtls></NtryDtls></Ntry>",
+             {remittance}{return_information}</TxDtls></NtryDtls></Ntry>",
             time = format_precise_time(entry.booked_at_ms),
             kind = get_kind_name(entry.kind),
             transfer_id = entry.transfer_id,
             remittance = remittance.unwrap_or_default(),
+            return_information = return_information.unwrap_or_default(),
             debtor = format_account(entry.source, entry.sender),
             creditor = format_account(entry.destination, entry.recipient),
         )

@@ -12,7 +12,7 @@ use crate::failure::{Failure, IoContext};
 use crate::output::{escape_cell, format_precise_time};
 use crate::views::{add_token, get_kind_name};
 
-const COLUMNS: [&str; 17] = [
+const COLUMNS: [&str; 19] = [
     "booked_at",
     "height",
     "kind",
@@ -30,6 +30,8 @@ const COLUMNS: [&str; 17] = [
     "position",
     "entry_id",
     "reference",
+    "original_position",
+    "return_reason",
 ];
 
 type Row = [Value; COLUMNS.len()];
@@ -70,6 +72,8 @@ impl StatementContext<'_> {
             entry.exit.map(|(position, _)| position.to_string()).into(),
             entry.id.0.to_string().into(),
             entry.reference.as_ref().map(Reference::as_str).into(),
+            entry.terms.get_origin().map(|(position, _)| position.to_string()).into(),
+            entry.terms.get_origin().map(|(_, reason)| reason.get_name()).into(),
         ]
     }
 

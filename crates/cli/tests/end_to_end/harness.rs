@@ -10,7 +10,8 @@ use buttonwood_deployment::{
     create_key_file, generate_network,
 };
 use buttonwood_protocol::{
-    Action, Allocation, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output, TokenId,
+    Action, Allocation, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output,
+    OutputTerms, TokenId,
 };
 use serde_json::Value;
 use tempfile::TempDir;
@@ -179,6 +180,7 @@ impl Network {
             amount: Amount(amount),
             claim_mode,
             reference: None,
+            terms: OutputTerms::Final,
         }
     }
 

@@ -7,7 +7,7 @@ use std::process::{Child, Command};
 
 use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 use buttonwood_deployment::{Deployment, LoopbackPorts, PortRange};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, Output};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, Output, OutputTerms};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -206,6 +206,7 @@ impl Load {
                         amount: Amount(1),
                         claim_mode: ClaimMode::Automatic,
                         reference: None,
+                        terms: OutputTerms::Final,
                     };
                     let receipt = client
                         .withdraw(

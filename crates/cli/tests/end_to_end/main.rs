@@ -40,6 +40,7 @@ mod references;
 #[cfg(target_os = "linux")]
 mod replaced_hosts;
 #[cfg(target_os = "linux")]
+mod returns;
 mod self_signed_tls;
 #[cfg(target_os = "linux")]
 mod shared_resources;

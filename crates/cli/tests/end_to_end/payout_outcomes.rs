@@ -8,7 +8,7 @@ use std::time::Duration;
 use buttonwood_client::RetryPolicy;
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, ClaimMode, GroupId, Output, ProtocolVersion, Quota,
+    Address, Amount, ChainId, ClaimMode, GroupId, Output, OutputTerms, ProtocolVersion, Quota,
 };
 
 use crate::guards::kill_group;
@@ -226,7 +226,8 @@ async fn a_wallet_that_holds_only_the_unpaid_rows_finishes_a_payout_without_guar
             let output = network.build_output(amount, ClaimMode::Automatic);
             PayoutRow::from(Output { destination: chain, recipient, ..output })
         });
-        let options = PayoutOptions { name: name.parse().ok(), repeat_of: None };
+        let options =
+            PayoutOptions { name: name.parse().ok(), repeat_of: None, terms: OutputTerms::Final };
         Payout::new(client, bob, chain, &rows, options).unwrap()
     };
     fund_bob(1_000);

@@ -8,8 +8,8 @@ use buttonwood_client::listings::{EntryKind, HistoryEntry, HistoryQuery, Order, 
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
 use buttonwood_client::{Client, ClientSettings, ErrorCode};
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, ProtocolVersion,
-    Quota, Reference, SignedOperation, TokenId, TokenListing, list_replicas,
+    Address, Allocation, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, OutputTerms,
+    ProtocolVersion, Quota, Reference, SignedOperation, TokenId, TokenListing, list_replicas,
 };
 use serde_json::{Value, json};
 
@@ -469,7 +469,8 @@ async fn the_sdk_pays_after_a_final_refusal_and_the_command_finds_its_payout(
     };
     let mut payment = network.build_output(50_000_000, ClaimMode::Automatic);
     payment.recipient = recipient;
-    let options = PayoutOptions { name: "june".parse().ok(), repeat_of: None };
+    let options =
+        PayoutOptions { name: "june".parse().ok(), repeat_of: None, terms: OutputTerms::Final };
     let payout =
         Payout::new(client, &network.bob, chain, &[PayoutRow::from(payment); 2], options).unwrap();
     assert_eq!(payout.count_rows(PaymentStatus::Unknown), 2);

@@ -21,7 +21,7 @@ pub fn upgrade_chains(network: &Network, selection: &str) -> Value {
     run(network.directory.path(), &arguments).expect_json()
 }
 
-fn call_api(network: &Network, method: &str, request: &Value) -> Value {
+pub fn call_api(network: &Network, method: &str, request: &Value) -> Value {
     let url = format!("{}/buttonwood.v1.Buttonwood/{method}", network.get_url());
     let path = network.directory.path().join("request.json");
     std::fs::write(&path, request.to_string()).unwrap();
@@ -30,7 +30,7 @@ fn call_api(network: &Network, method: &str, request: &Value) -> Value {
     serde_json::from_str(&response.unwrap().body).unwrap()
 }
 
-fn get_error_code(response: &Value) -> Option<&str> {
+pub fn get_error_code(response: &Value) -> Option<&str> {
     response["details"][0]["debug"]["code"].as_str()
 }
 

@@ -14,6 +14,7 @@ use buttonwood_deployment::{
 };
 use buttonwood_protocol::{
     Address, Allocation, Amount, ChainId, ClaimMode, GroupId, NetworkId, NodeId, Output,
+    OutputTerms,
 };
 use buttonwood_runtime::Host;
 use tokio::net::{TcpListener, TcpStream};
@@ -80,6 +81,7 @@ async fn exposed_ports_serve_tls_that_clients_verify_from_the_network_id() {
             amount: Amount(1),
             claim_mode: ClaimMode::Manual,
             reference: None,
+            terms: OutputTerms::Final,
         };
         let client = connect(url, network).await.unwrap();
         client.withdraw(&alice, ChainId(0), generate_transfer_id(), vec![output]).await.unwrap();

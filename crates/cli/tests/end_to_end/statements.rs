@@ -94,7 +94,7 @@ pub async fn check_whole_statements(network: &Network) {
 
 /// Validates the file `name` against the schema, and returns the value of each XPath expression. They
 /// ignore the namespace.
-fn query_camt<const N: usize>(network: &Network, name: &str, paths: [&str; N]) -> [String; N] {
+pub fn query_camt<const N: usize>(network: &Network, name: &str, paths: [&str; N]) -> [String; N] {
     let path = network.directory.path().join(name);
     let run_xmllint = |options: &[&str]| {
         let output = Command::new("xmllint").arg("--nonet").args(options).arg(&path).output();

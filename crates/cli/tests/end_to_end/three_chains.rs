@@ -30,7 +30,15 @@ pub fn build_output(
     claim_mode: ClaimMode,
 ) -> Output {
     let (destination, amount) = (ChainId(destination), Amount(amount));
-    Output { destination, recipient, token: TOKEN, amount, claim_mode, reference: None }
+    Output {
+        destination,
+        recipient,
+        token: TOKEN,
+        amount,
+        claim_mode,
+        reference: None,
+        terms: OutputTerms::Final,
+    }
 }
 
 impl ThreeChains {

@@ -1,6 +1,7 @@
 //! [`PayoutError`]: why a payout was refused or did not finish.
 
 use buttonwood_messages::{ApiError, ErrorCode};
+use buttonwood_protocol::OutputTerms;
 
 use super::PayoutName;
 use crate::failure::mark_undecided;
@@ -12,7 +13,7 @@ pub struct RowError {
     pub cause: String,
 }
 
-/// After any variant but [`Self::Api`], this run has paid no row.
+/// After any variant but [`Self::Api`] and [`Self::RowsReturned`], this run has paid no row.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PayoutError {
     /// The file, or the list of rows, is invalid as a whole.
@@ -34,6 +35,12 @@ pub enum PayoutError {
     NameConflict(PayoutName),
     #[error("this wallet has already started the payout \"{0}\" with other invoices")]
     InvoiceConflict(PayoutName),
+    /// `terms` are those with which it resumes.
+    #[error("this wallet has started the payout \"{name}\" with other terms: {terms}")]
+    TermsConflict { name: PayoutName, terms: OutputTerms },
+    /// The payout has finished, and no run of it pays those rows again.
+    #[error("{row_count} rows were returned to the sender")]
+    RowsReturned { row_count: usize },
     #[error("this wallet has started the same rows under another name")]
     RepeatedRows,
     /// `start_time_ms` is a checkpoint time.

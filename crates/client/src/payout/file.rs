@@ -5,7 +5,7 @@ use buttonwood_input::{
     find_invoice_column, find_reference_column, parse_reference_cell,
 };
 use buttonwood_messages::ApiError;
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, Reference, Registry};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, OutputTerms, Reference, Registry};
 
 use super::{PayoutError, PayoutRow, RowError, refuse_argument};
 
@@ -44,6 +44,7 @@ fn build_payment(
             amount,
             claim_mode: ClaimMode::Automatic,
             reference,
+            terms: OutputTerms::Final,
         });
     };
     Err(refuse_argument(cause))

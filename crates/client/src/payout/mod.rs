@@ -17,7 +17,7 @@
 //! let file = PayoutFile::parse(&csv)?;
 //! let entry_options = EntryOptions { sender: Some(wallet.get_address()), ..Default::default() };
 //! let rows = file.parse_rows(source, &client.get_registry(), entry_options)?;
-//! let options = PayoutOptions { name: Some("2027-01".parse()?), repeat_of: None };
+//! let options = PayoutOptions { name: Some("2027-01".parse()?), ..Default::default() };
 //! let payout = Payout::new(&client, &wallet, source, &rows, options)?;
 //!
 //! let run = payout.look_up().await?; // finds what earlier runs have paid, and pays nothing
@@ -51,7 +51,10 @@ use std::collections::BTreeMap;
 
 pub use buttonwood_input::{DecimalSeparator, EntryOptions, Row};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, Hash, Output, TokenId};
+use buttonwood_protocol::limits::MIN_LIFETIME_SECONDS;
+use buttonwood_protocol::{
+    Amount, ChainId, ClaimMode, Hash, OperationError, Output, OutputTerms, TokenId,
+};
 
 pub use self::error::{PayoutError, RowError};
 pub use self::file::{MAX_FILE_BYTES, MAX_FILE_ROWS, PayoutFile};
@@ -65,8 +68,8 @@ use crate::{Client, Wallet};
 /// Equal rows are separate payments, and the order of the rows does not matter.
 #[derive(Clone, Copy, Debug)]
 pub struct PayoutRow<'a> {
-    /// Its destination may be the source chain. Its claim mode must be automatic. Payments with
-    /// different references are different.
+    /// Its destination may be the source chain. Its claim mode must be automatic, and
+    /// [`PayoutOptions::terms`] sets its terms. Payments with different references are different.
     pub payment: Output,
     /// Tells equal payments apart, so that each keeps its outcome when the rows are reordered. It
     /// changes no transfer id.
@@ -87,6 +90,8 @@ pub struct PayoutOptions {
     pub name: Option<PayoutName>,
     /// The latest payout with the same payments, if this one is meant to pay them again.
     pub repeat_of: Option<PayoutName>,
+    /// Of each payment to another chain. Every run of a payout needs those of its first.
+    pub terms: OutputTerms,
 }
 
 /// A payout's payments, and what is known of each. Dropping any of its futures is safe.
@@ -114,18 +119,26 @@ impl Payout {
         options: PayoutOptions,
     ) -> Result<Self, PayoutError> {
         let is_payable = |PayoutRow { payment, .. }: &PayoutRow| {
-            payment.amount != Amount::ZERO && payment.claim_mode == ClaimMode::Automatic
+            payment.amount != Amount::ZERO
+                && payment.claim_mode == ClaimMode::Automatic
+                && payment.terms == OutputTerms::Final
         };
         if rows.is_empty() || !rows.iter().all(is_payable) {
-            let cause = "it needs at least one row, and each a nonzero amount and automatic claims";
+            let cause = "it needs at least one row, and each a nonzero amount, automatic claims and no terms of its own";
             return Err(PayoutError::InvalidInput(cause.to_owned()));
+        }
+        if let Some(seconds @ ..MIN_LIFETIME_SECONDS) = options.terms.get_lifetime_seconds() {
+            return Err(PayoutError::InvalidInput(
+                OperationError::ShortLifetime(seconds).to_string(),
+            ));
         }
         let totals = sum_payments(rows.iter().map(|row| &row.payment)).map_err(|token| {
             let cause = format!("the amounts of token {token} exceed 2^128 - 1 base units");
             PayoutError::InvalidInput(cause)
         })?;
         let name = options.name.clone().unwrap_or_default();
-        let plan = Plan::new(name, (source, wallet.get_address()), rows, totals);
+        let plan =
+            Plan::new(name, (source, wallet.get_address()), rows, totals).with_terms(options.terms);
         let outcomes = Outcomes::new(&plan);
         let invoice_hash = invoices::hash_invoices(rows, wallet);
         let (client, wallet) = (client.clone(), wallet.clone());
@@ -134,9 +147,14 @@ impl Payout {
 
     /// Returns the payout as a run on markers sees it, with no known outcome.
     fn remove_references(&self) -> Self {
-        let payments = self.plan.payments.iter().map(|row| Output { reference: None, ..*row });
+        let payments = self.plan.payments.iter().map(|row| Output {
+            reference: None,
+            terms: OutputTerms::Final,
+            ..*row
+        });
+        let options = PayoutOptions { terms: OutputTerms::Final, ..self.options.clone() };
         let rows = Vec::from_iter(payments.map(PayoutRow::from));
-        Self::new(&self.client, &self.wallet, self.plan.source, &rows, self.options.clone())
+        Self::new(&self.client, &self.wallet, self.plan.source, &rows, options)
             .expect("the rows are as valid as with their references")
     }
 

@@ -7,8 +7,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, Hash, RecordChange, RecordGuard, RecordKey, RecordRunId, TokenId, TransferId,
-    WalletRecord, decode, encode,
+    Action, Hash, OutputTerms, RecordChange, RecordGuard, RecordKey, RecordRunId, TokenId,
+    TransferId, WalletRecord, decode, encode,
 };
 use sha2::{Digest, Sha256};
 
@@ -42,6 +42,7 @@ pub(super) struct NameRecord {
     pub is_resized: bool,
     /// No row has been signed with a later `valid_until_ms`.
     pub expiry_ms: u64,
+    pub terms: OutputTerms,
 }
 
 impl NameRecord {

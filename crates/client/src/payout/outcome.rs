@@ -7,6 +7,7 @@ use buttonwood_protocol::{Exit, Hash, Height, Position, TransferId};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::plan::{Batch, Plan};
+use crate::OutputStatus;
 
 /// Ordered by progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,18 +18,22 @@ pub enum PaymentStatus {
     Unknown,
     /// The sender is debited, and the credit is not confirmed.
     Sent,
+    /// The destination has returned it, which is final. The sender gets the amount back.
+    Returned,
     /// The recipient's credit is certified.
     Settled,
 }
 
 impl PaymentStatus {
-    pub const ALL: [Self; 4] = [Self::Settled, Self::Sent, Self::Unknown, Self::Unpaid];
+    pub const ALL: [Self; 5] =
+        [Self::Settled, Self::Returned, Self::Sent, Self::Unknown, Self::Unpaid];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Unpaid => "unpaid",
             Self::Unknown => "unknown",
             Self::Sent => "sent",
+            Self::Returned => "returned",
             Self::Settled => "settled",
         }
     }
@@ -46,7 +51,7 @@ pub struct PaymentOutcome {
     pub position: Option<Position>,
     /// Of the destination's epoch that credits it.
     pub credit_height: Option<Height>,
-    /// Why this run did not send or settle it.
+    /// Why this run did not send or settle it. A returned one has `TRANSFER_RETURNED`, with the receipt.
     pub error: Option<Box<ApiError>>,
     /// What the proof of its credit must hold.
     pub(super) exit_hash: Hash,
@@ -58,6 +63,20 @@ impl PaymentOutcome {
     /// Returns whether the sender is debited.
     pub fn is_paid(&self) -> bool {
         self.status >= PaymentStatus::Sent
+    }
+
+    /// Records a verified credit or return of this payment's exit, and ignores any other `status`.
+    pub(super) fn record_status(&mut self, status: &OutputStatus) {
+        match status {
+            OutputStatus::Settled(it) if it.exit.compute_leaf_hash() == self.exit_hash => {
+                self.record_credit(it.certificate.header.height);
+            }
+            OutputStatus::Returned(it) if it.exit.compute_leaf_hash() == self.exit_hash => {
+                let error = Box::new(ApiError::from_return(it.clone()));
+                (self.status, self.error) = (PaymentStatus::Returned, Some(error));
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn record_credit(&mut self, height: Height) {
@@ -118,7 +137,8 @@ impl Outcomes {
     pub fn record_execution(&self, batch: &Batch, height: Height, exits: &[Exit]) {
         for (index, outcome) in self.lock()[batch.range.clone()].iter_mut().enumerate() {
             (outcome.transfer_id, outcome.debit_height) = (batch.transfer_id, Some(height));
-            (outcome.status, outcome.error) = (outcome.status.max(PaymentStatus::Sent), None);
+            outcome.status = outcome.status.max(PaymentStatus::Sent);
+            outcome.error.take_if(|_| outcome.status != PaymentStatus::Returned);
             match exits.get(index) {
                 Some(exit) => {
                     (outcome.position, outcome.exit_hash) =
@@ -142,7 +162,7 @@ impl Outcomes {
 
     pub fn record_error(&self, range: Range<usize>, error: &ApiError) {
         for outcome in &mut self.lock()[range] {
-            if outcome.status != PaymentStatus::Settled {
+            if outcome.status < PaymentStatus::Returned {
                 outcome.error = Some(Box::new(error.clone()));
             }
         }

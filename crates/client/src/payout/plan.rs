@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, Hash, Output, TokenId, TransferId, encode,
+    Action, Address, Amount, ChainId, Hash, Output, OutputTerms, TokenId, TransferId, encode,
 };
 use sha2::{Digest, Sha256};
 
@@ -143,6 +143,19 @@ impl Plan {
             base_digest,
         };
         Self { batches: plan.build_batches(), ..plan }
+    }
+
+    /// No digest or id covers `terms`, so rows that are run again with other terms are the same rows.
+    pub fn with_terms(mut self, terms: OutputTerms) -> Self {
+        let remote_payments = self.payments.iter_mut().filter(|it| it.destination != self.source);
+        remote_payments.for_each(|payment| payment.terms = terms);
+        self
+    }
+
+    /// Returns the terms of the payments to other chains, or the default if there are none.
+    pub fn find_terms(&self) -> OutputTerms {
+        let remote = self.payments.iter().find(|payment| payment.destination != self.source);
+        remote.map(|payment| payment.terms).unwrap_or_default()
     }
 
     fn build_batches(&self) -> Vec<Batch> {
@@ -299,6 +312,7 @@ mod tests {
             amount: Amount(amount),
             claim_mode: ClaimMode::Automatic,
             reference: None,
+            terms: OutputTerms::Final,
         }));
         let totals = sum_payments(&rows).unwrap();
         let rows = Vec::from_iter(rows.into_iter().map(PayoutRow::from));

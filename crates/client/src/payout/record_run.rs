@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, OperationError, RegistryVersion, TokenId};
+use buttonwood_protocol::{Amount, OperationError, OutputTerms, RegistryVersion, TokenId};
 
 use super::name_record::NameRecord;
 use super::run::PayoutRun;
@@ -34,6 +34,10 @@ impl Payout {
             || self.fetch_name_record().await?.is_some()
             || !Box::pin(self.has_started_on_markers()).await?
             || self.fetch_name_record().await?.is_some();
+        if !is_on_records && self.plan.find_terms().is_returnable() {
+            let (name, terms) = (self.plan.name.clone(), OutputTerms::Final);
+            return Err(PayoutError::TermsConflict { name, terms });
+        }
         match is_on_records || !self.plan.has_references() {
             true => Ok(is_on_records),
             // Its rows were paid without these references.
@@ -41,11 +45,11 @@ impl Payout {
         }
     }
 
-    /// Fails unless both chains of each row with a reference are upgraded.
+    /// Fails unless both chains of each row that is returnable or has a reference are upgraded.
     pub(super) async fn check_upgrades(&self) -> Result<(), ApiError> {
         let find_chain = || {
             let registry = self.client.get_registry();
-            let rows = self.plan.payments.iter().filter(|row| row.reference.is_some());
+            let rows = self.plan.payments.iter().filter(|row| !row.is_plain());
             let mut chains = rows.flat_map(|row| [self.plan.source, row.destination]);
             chains.find(|chain| !registry.is_chain_upgraded(*chain))
         };

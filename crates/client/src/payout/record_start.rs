@@ -49,7 +49,7 @@ impl Payout {
         record.is_none_or(|record| record.upgraded_version != Some(record.admitted_version))
     }
 
-    /// Returns the record of this name, unless other rows or invoices have it.
+    /// Returns the record of this name, unless other rows, invoices or terms have it.
     pub(super) fn check_name_record(
         &self,
         record: Option<NameRecord>,
@@ -60,6 +60,9 @@ impl Payout {
             }
             Some(record) if self.invoice_hash.is_some_and(|it| Some(it) != record.invoice_hash) => {
                 Err(PayoutError::InvoiceConflict(self.plan.name.clone()))
+            }
+            Some(NameRecord { terms, .. }) if terms != self.plan.find_terms() => {
+                Err(PayoutError::TermsConflict { name: self.plan.name.clone(), terms })
             }
             record => Ok(record),
         }
@@ -203,6 +206,7 @@ impl Payout {
             part_rows: 0,
             is_resized: false,
             expiry_ms: 0,
+            terms: plan.find_terms(),
         });
         self.submit_with_renewal(transfer_id, action).await
     }

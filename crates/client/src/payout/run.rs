@@ -64,7 +64,7 @@ impl Payout {
         result
     }
 
-    /// Like [`Self::look_up`], but fails with `UNAVAILABLE` unless every row has settled. It reads
+    /// Like [`Self::look_up`], but fails with `UNAVAILABLE` unless every row is settled or returned. It reads
     /// only receipts, which need no aggregator.
     pub async fn look_up_settled(&self) -> Result<PayoutRun<'_>, PayoutError> {
         let (key_version, row_count) = (self.get_key_version(), self.plan.payments.len());
@@ -78,7 +78,9 @@ impl Payout {
             self.look_up_batches(true).await.map_err(mark_undecided)?;
             self.look_up_credits().await;
         }
-        if start_time_ms.is_none() || self.count_rows(PaymentStatus::Settled) < row_count {
+        let resolved_count =
+            self.outcomes.count_matching(|it| it.status >= PaymentStatus::Returned);
+        if start_time_ms.is_none() || resolved_count < row_count {
             let message = "not every row of the payout is known to have settled";
             return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
@@ -340,7 +342,11 @@ impl<'a> PayoutRun<'a> {
     /// that no relayer delivers. A row to a chain that runs other software stays
     /// [`PaymentStatus::Sent`].
     pub async fn pay_and_settle(&self) -> Result<(), PayoutError> {
-        self.pay_until_current(true).await
+        self.pay_until_current(true).await?;
+        match self.payout.count_rows(PaymentStatus::Returned) {
+            0 => Ok(()),
+            row_count => Err(PayoutError::RowsReturned { row_count }),
+        }
     }
 
     /// A recovery may void the guards and rows that a run has seen execute. So after a change of the

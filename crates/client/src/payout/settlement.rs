@@ -1,12 +1,12 @@
 //! Confirms the credits of a payout's withdrawals, and claims the exits that no relayer delivers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use buttonwood_messages::batch_receipts::MAX_PROVEN_ITEMS;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::RegistryVersion;
+use buttonwood_protocol::{OperationReceipt, RegistryVersion};
 use futures::future::join_all;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep};
 use super::lookup::{MAX_CONCURRENT_LOOKUPS, MAX_CONCURRENT_PROOFS};
 use super::plan::Batch;
 use super::{PaymentOutcome, PaymentStatus, Payout};
-use crate::{Client, DESTINATION_TIMEOUT, RetryPolicy, Stage, TransferQuery, TransferStatus};
+use crate::{
+    Client, DESTINATION_TIMEOUT, OutputStatus, RetryPolicy, TransferQuery, TransferStatus,
+};
 
 const MAX_CONCURRENT_SETTLEMENTS: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -92,7 +94,7 @@ impl Payout {
         Ok(())
     }
 
-    /// Records the credits of earlier runs, as far as their destinations answer.
+    /// Records the credits and returns of earlier runs, as far as their destinations answer.
     pub(super) async fn look_up_credits(&self) {
         let (mut ranges, mut start) = (Vec::new(), 0);
         for group in
@@ -104,6 +106,20 @@ impl Payout {
         stream::iter(ranges)
             .for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |range| self.look_up_destination(range))
             .await;
+        if !self.plan.find_terms().is_returnable() {
+            return;
+        }
+        let client =
+            &self.client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+        let failed_destinations = &Mutex::new(BTreeSet::new());
+        let look_up_part = |part: Batch| async move {
+            let has_failed = failed_destinations.lock().contains(&part.destination);
+            if !has_failed && self.look_up_returns(client, &part).await.is_err() {
+                failed_destinations.lock().insert(part.destination);
+            }
+        };
+        let parts = stream::iter(self.list_sent_parts());
+        parts.for_each_concurrent(MAX_CONCURRENT_LOOKUPS, look_up_part).await;
     }
 
     async fn look_up_destination(&self, Range { start, end }: Range<usize>) {
@@ -143,35 +159,43 @@ impl Payout {
         Ok(missing_count)
     }
 
-    /// Does nothing until the part's other exits are settled. One refusal does not stop the other claims.
-    async fn claim_undelivered_exits(&self, part: &Batch) -> Result<(), ApiError> {
+    /// Records the returned payments of `part`, and returns its receipt and its outputs' statuses.
+    async fn look_up_returns(
+        &self,
+        client: &Client,
+        part: &Batch,
+    ) -> Result<Option<(OperationReceipt, Vec<OutputStatus>)>, ApiError> {
         let (source, sender, transfer_id) =
             (self.plan.source, self.wallet.get_address(), part.transfer_id);
-        let status = self
-            .client
-            .get_transfer_status(TransferQuery {
-                source,
-                sender,
-                transfer_id,
-                valid_until_ms: None,
-            })
-            .await?;
-        let TransferStatus::Certified { receipt, outputs } = &status else {
+        let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
+        let TransferStatus::Certified { receipt, outputs } =
+            client.get_transfer_status(query).await?
+        else {
+            return Ok(None);
+        };
+        self.check_receipt(&receipt, transfer_id, self.plan.build_action(part))?;
+        for (outcome, output) in self.outcomes.lock()[part.range.clone()].iter_mut().zip(&outputs) {
+            outcome.record_status(output);
+        }
+        Ok(Some((receipt, outputs)))
+    }
+
+    /// Claims nothing until the part's other exits are settled. One refusal does not stop the other claims.
+    async fn claim_undelivered_exits(&self, part: &Batch) -> Result<(), ApiError> {
+        let Some((receipt, outputs)) = &self.look_up_returns(&self.client, part).await? else {
             // The part has had a receipt, so a recovery may have voided it.
             self.refresh_key_version().await;
             return Ok(());
         };
-        self.check_receipt(receipt, transfer_id, self.plan.build_action(part))?;
         let indexes = Vec::from_iter(
-            (0..outputs.len()).filter(|index| outputs[*index].get_stage() != Stage::Settled),
+            (0..outputs.len()).filter(|index| !outputs[*index].get_stage().is_resolved()),
         );
         if !indexes.iter().all(|index| outputs[*index].needs_own_claim()) {
             return Ok(());
         }
         let claims = indexes.into_iter().map(|index| async move {
-            let credit = self.client.claim_output(receipt, index).await?;
-            let height = credit.certificate.header.height;
-            self.outcomes.lock()[part.range.start + index].record_credit(height);
+            let status = OutputStatus::from_claim(self.client.claim_output(receipt, index).await)?;
+            self.outcomes.lock()[part.range.start + index].record_status(&status);
             Ok(())
         });
         join_all(claims).await.into_iter().collect()

@@ -44,7 +44,8 @@ async fn destination_cannot_redirect_the_calls_of_its_source() {
 
 #[tokio::test]
 async fn destination_cannot_give_a_withdrawal_a_final_error() {
-    for code in [ErrorCode::Expired, ErrorCode::NotFound, ErrorCode::InsufficientBalance] {
+    use ErrorCode::{Expired, InsufficientBalance, NotFound, TransferReturned};
+    for code in [Expired, NotFound, InsufficientBalance, TransferReturned] {
         let server = MockServer::start().await;
         let (client, query) = withdraw_to_failing_chain(&server, ApiError::new(code, "lie")).await;
         let error = client.get_transfer_status(query).await.unwrap_err();
@@ -70,6 +71,7 @@ async fn listing_names_the_chain_that_gives_invalid_positions() {
         token: TOKEN,
         amount: Amount(1),
         transfer_id: generate_transfer_id(),
+        terms: PaymentTerms::Final,
     };
     for (role, positions) in [
         (WalletRole::Recipient, [2, 1]),

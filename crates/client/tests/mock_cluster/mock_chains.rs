@@ -75,7 +75,7 @@ impl MockChains {
     ) {
         let changes = operations.iter().flat_map(|it| it.operation.action.get_record_changes());
         self.records.extend(changes.map(|change| (change.key, change.record.clone())));
-        let batch = LedgerBatch::new(&operations);
+        let batch = LedgerBatch::new(&operations, 0);
         let mut input = self.network.build_input(chain.0, claims, batch.withdrawals.clone());
         input.timestamp_ms -= self.epoch_lag_ms;
         input.ledger_hash = batch.compute_ledger_hash();
@@ -186,7 +186,7 @@ impl MockChains {
                         record.operations.iter().map(|signed| signed.operation.transfer_id);
                     let index = ids.position(|id| id == *transfer_id)?;
                     let (batch, count) =
-                        (LedgerBatch::new(&record.operations), record.operations.len() as u32);
+                        (LedgerBatch::new(&record.operations, 0), record.operations.len() as u32);
                     Some(BatchReceipt {
                         certificate: certificate.clone(),
                         log: ReceiptLog::Operations {
@@ -277,6 +277,7 @@ impl MockChains {
                         TransferKind::Credits => epoch.executed.credits.clone(),
                     },
                     witness_bytes: 0,
+                    returned_claims: Vec::new(),
                 })))
             }
             ChainRequest::GetGenesisChunk(call) => {

@@ -327,6 +327,7 @@ pub fn build_output(destination: u32, amount: u128) -> Output {
         amount: Amount(amount),
         claim_mode: ClaimMode::Manual,
         reference: None,
+        terms: OutputTerms::Final,
     }
 }
 

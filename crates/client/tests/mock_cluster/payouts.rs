@@ -94,7 +94,8 @@ async fn without_a_marker_a_row_is_unknown_for_a_lifetime_after_the_last_operati
 /// Its rows pay the amounts 1 to 3 on chain 1, in one batch.
 pub fn build_named_payout(client: &Client, name: &str) -> Payout {
     let rows = [1, 2, 3].map(|amount| PayoutRow::from(build_payment(amount)));
-    let options = PayoutOptions { name: name.parse().ok(), repeat_of: None };
+    let options =
+        PayoutOptions { name: name.parse().ok(), repeat_of: None, terms: OutputTerms::Final };
     Payout::new(client, &get_wallet(), SOURCE, &rows, options).unwrap()
 }
 
@@ -228,8 +229,14 @@ async fn a_payout_with_a_paid_row_and_void_guards_is_never_refused_for_good() {
     let build_payout = |amounts: [u128; 2], name: Option<&str>, repeat_of: Option<&str>| {
         let rows = amounts.map(|amount| PayoutRow::from(build_payment(amount)));
         let [name, repeat_of] = [name, repeat_of].map(|it| it.map(|it| it.parse().unwrap()));
-        Payout::new(&client, &get_wallet(), SOURCE, &rows, PayoutOptions { name, repeat_of })
-            .unwrap()
+        Payout::new(
+            &client,
+            &get_wallet(),
+            SOURCE,
+            &rows,
+            PayoutOptions { name, repeat_of, terms: OutputTerms::Final },
+        )
+        .unwrap()
     };
     let pay_first_row = async |payout: &Payout, amount| {
         let transfer_id = payout.list_outcomes()[0].transfer_id;
@@ -303,7 +310,8 @@ async fn a_payout_that_cannot_afford_its_void_guards_still_excludes_other_payout
 
     let result = build_named_payout(&client, "july").look_up().await.map(drop);
     assert!(matches!(result, Err(PayoutError::RepeatedRows)), "{result:?}");
-    let options = PayoutOptions { name: "june".parse().ok(), repeat_of: None };
+    let options =
+        PayoutOptions { name: "june".parse().ok(), repeat_of: None, terms: OutputTerms::Final };
     let edited = Payout::new(&client, &get_wallet(), SOURCE, &[build_payment(1).into()], options);
     let result = edited.unwrap().look_up().await.map(drop);
     assert!(matches!(result, Err(PayoutError::NameConflict(_))), "{result:?}");

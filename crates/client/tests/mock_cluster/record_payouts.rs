@@ -146,7 +146,11 @@ fn build_referenced(client: &Client, name: &str, repeat_of: &str, prefix: &str) 
         let reference = (!prefix.is_empty()).then(|| format!("{prefix}{amount}").parse().unwrap());
         PayoutRow::from(Output { reference, ..build_payment(amount) })
     });
-    let options = PayoutOptions { name: name.parse().ok(), repeat_of: repeat_of.parse().ok() };
+    let options = PayoutOptions {
+        name: name.parse().ok(),
+        repeat_of: repeat_of.parse().ok(),
+        terms: OutputTerms::Final,
+    };
     Payout::new(client, &get_wallet(), SOURCE, &rows, options).unwrap()
 }
 

@@ -29,6 +29,7 @@ fn build_debit(id: u64, amount: u128) -> HistoryEntry {
         amount: Amount(amount),
         transfer_id: generate_transfer_id(),
         reference: None,
+        terms: PaymentTerms::Final,
     }
 }
 

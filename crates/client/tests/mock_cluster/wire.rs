@@ -7,7 +7,7 @@ use buttonwood_api::listing::format_page_token;
 use buttonwood_api::{proto, read_connect_error};
 use buttonwood_client::messages::chain::{ChainReply, ChainRequest};
 use buttonwood_client::messages::listing::{EntryId, EntryKind, HistoryEntry};
-use buttonwood_client::protocol::{Address, ChainId, RegistryChange, RegistryEntry};
+use buttonwood_client::protocol::{Address, ChainId, PaymentTerms, RegistryChange, RegistryEntry};
 use buttonwood_client::{ApiError, ErrorCode, TransferQuery};
 use buttonwood_gateway::GatewaySettings;
 use connectrpc::Protocol;
@@ -456,6 +456,7 @@ async fn a_senders_listing_asks_a_destination_that_only_a_stale_registry_calls_c
             token: payment.token,
             amount: payment.amount,
             transfer_id: payment.transfer_id,
+            terms: PaymentTerms::Final,
         });
         Ok(ChainReply::ListHistory(page))
     });

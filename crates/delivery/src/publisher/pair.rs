@@ -1,7 +1,7 @@
 //! A source's unacknowledged exits to one destination.
 //!
-//! The invariant: each deliverable exit that the publisher knows of is in `ranges`, in `held`, or claimed
-//! in a certified epoch. So a position leaves `ranges` only in [`Pair::remove_claimed`], on a gateway's
+//! The invariant: each deliverable exit that the publisher knows of is in `ranges`, `held` or `postponed`,
+//! or claimed in a certified epoch. So a position leaves these only in [`Pair::remove_claimed`], on a gateway's
 //! word, and in [`Pair::take_bundle`] and [`Pair::remove_unsent`], on the source's own history.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::bundling::ExitRun;
 use crate::filter::FilterRefusal;
-use crate::ranges::RangeMap;
+use crate::ranges::{RangeMap, span_ranges};
 use crate::wire::MAX_MESSAGE_RANGES;
 use crate::{
     BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW, ExitFilter, FilterId, HeldExits, compute_bundle_credit,
@@ -74,6 +74,8 @@ struct Range {
     is_unconfirmed: bool,
     /// It is unsent, but may hold only manual exits or none. No look-up starts until the index has trimmed it.
     is_untrimmed: bool,
+    /// It was released from `postponed`, so each of its returnable exits needs a grant.
+    needs_grant: bool,
 }
 
 impl Range {
@@ -88,12 +90,14 @@ impl Range {
             is_suspect,
             is_unconfirmed,
             is_untrimmed,
+            needs_grant: false,
         }
     }
 
     fn change_state(self, state: RangeState, now: Instant) -> Self {
         let is_untrimmed = self.state == RangeState::Unknown;
-        Self { created_at: self.created_at, is_untrimmed, ..Self::new(state, self.is_new, now) }
+        let Self { created_at, needs_grant, .. } = self;
+        Self { created_at, is_untrimmed, needs_grant, ..Self::new(state, self.is_new, now) }
     }
 
     fn is_unsent(&self) -> bool {
@@ -119,6 +123,11 @@ pub(super) struct Selection<'a> {
 pub(super) struct Pair {
     ranges: RangeMap<Range>,
     pub held: Option<HeldExits>,
+    /// Covers the returnable exits that wait for the destination's budget of returns.
+    pub postponed: Option<Gap>,
+    /// How many of those the destination has allowed, and the offers since it last did.
+    return_grant: usize,
+    pub unanswered_offer_count: usize,
     /// By the position of its first exit, the credit of each bundle in flight, and whether it is a backlog's.
     credits: BTreeMap<Position, (u64, bool)>,
     /// Their sums, indexed by that flag.
@@ -158,11 +167,58 @@ pub(super) struct Pair {
 
 impl Pair {
     pub fn is_empty(&self) -> bool {
-        self.ranges.is_empty() && self.held.is_none()
+        self.ranges.is_empty() && self.held.is_none() && self.postponed.is_none()
     }
 
     pub fn get_first_position(&self) -> Option<Position> {
         self.ranges.iter().next().map(|(range, _)| range.start)
+    }
+
+    /// Like [`Self::get_first_position`], without the ranges that [`Self::compute_postponed_span`] covers.
+    pub fn find_first_prompt_position(&self) -> Option<Position> {
+        self.ranges.iter().find(|(_, range)| !range.needs_grant).map(|(gap, _)| gap.start)
+    }
+
+    /// Returns a range that covers every exit that needs a grant, or has had one and is unacknowledged.
+    pub fn compute_postponed_span(&self) -> Option<Gap> {
+        let released = self.ranges.iter().filter(|(_, range)| range.needs_grant);
+        released.map(|(gap, _)| gap).chain(self.postponed).reduce(span_ranges)
+    }
+
+    fn has_released_range(&self) -> bool {
+        self.ranges.iter().any(|(_, it)| it.needs_grant && !matches!(it.state, RangeState::Sent(_)))
+    }
+
+    pub fn needs_return_grant(&self) -> bool {
+        self.postponed.is_some() || self.has_released_range()
+    }
+
+    /// Examines the postponed exits again, once those that were released before are sent.
+    pub fn record_return_grant(&mut self, count: usize, now: Instant) {
+        (self.return_grant, self.unanswered_offer_count) = (count, 0);
+        if !self.has_released_range()
+            && let Some(bounds) = self.postponed.take()
+        {
+            self.fill_unknown(bounds, true, now);
+        }
+    }
+
+    /// The destination has left the exits of `postponed` unclaimed, for lack of budget.
+    pub fn record_postponed(&mut self, postponed: &[Gap], now: Instant) {
+        let is_sent = |range: &Range| matches!(range.state, RangeState::Sent(_));
+        for &bounds in postponed {
+            let parts = self.ranges.iterate_overlaps(bounds).filter(|(_, range)| is_sent(range));
+            for part in Vec::from_iter(parts.map(|(part, _)| part)) {
+                self.return_credit(part);
+                self.add_postponed(part);
+            }
+            self.ranges.replace_parts(bounds, is_sent, |_| None);
+        }
+        self.limit_range_count(now);
+    }
+
+    fn add_postponed(&mut self, range: Gap) {
+        self.postponed = Some(self.postponed.map_or(range, |earlier| span_ranges(earlier, range)));
     }
 
     /// Returns a position in the first epoch that may have to be sent again.
@@ -175,7 +231,7 @@ impl Pair {
 
     /// A range that an earlier sequencer may have published counts as older by `inherited_age`.
     pub fn get_max_age(&self, inherited_age: Duration, now: Instant) -> Option<Duration> {
-        let ranges = self.ranges.iter().map(|(_, range)| range);
+        let ranges = self.ranges.iter().map(|(_, range)| range).filter(|range| !range.needs_grant);
         ranges.map(|it| now - it.created_at + inherited_age * u32::from(!it.is_new)).max()
     }
 
@@ -198,8 +254,13 @@ impl Pair {
     }
 
     /// The destination is asked about `bounds` in the next urgent notice.
-    pub fn add_unknown(&mut self, mut bounds: Gap, now: Instant) {
-        let range = Range { is_suspect: true, ..Range::new(RangeState::Unknown, false, now) };
+    pub fn add_unknown(&mut self, bounds: Gap, now: Instant) {
+        self.fill_unknown(bounds, false, now);
+    }
+
+    fn fill_unknown(&mut self, mut bounds: Gap, needs_grant: bool, now: Instant) {
+        let range =
+            Range { is_suspect: true, needs_grant, ..Range::new(RangeState::Unknown, false, now) };
         let mut length = LAST_PIECE_POSITIONS;
         while bounds.start < bounds.end {
             let start = bounds.start.max(Position(bounds.end.0.saturating_sub(length)));
@@ -246,7 +307,8 @@ impl Pair {
     /// Returns the oldest recent range that there is credit for, or else the backlog's oldest.
     pub fn find_lookup(&self, window: u64, now: Instant) -> Option<Gap> {
         let mut oldest = [None::<(Instant, Gap)>; 2];
-        for (gap, range) in self.iterate_unsent().filter(|(_, range)| !range.is_untrimmed) {
+        let is_ready = |it: &Range| !it.is_untrimmed && (!it.needs_grant || self.return_grant > 0);
+        for (gap, range) in self.iterate_unsent().filter(|(_, range)| is_ready(range)) {
             let found = &mut oldest[usize::from(range.is_backlog(now))];
             if found.is_none_or(|(created_at, _)| range.created_at < created_at) {
                 *found = Some((range.created_at, gap));
@@ -284,7 +346,7 @@ impl Pair {
     }
 
     /// Selects the next bundle among the unsent parts of `bounds`, whose deliverable exits are all in `run`,
-    /// and advances `bounds` past it. The bundle is empty if the filter has refused all of them.
+    /// and advances `bounds` past it. The bundle is empty if all of them are refused or postponed.
     pub fn take_bundle(
         &mut self,
         run: &ExitRun,
@@ -296,7 +358,8 @@ impl Pair {
         let capacity = free_credit.checked_sub(BUNDLE_CREDIT_OVERHEAD + 1)? as usize + 1;
         let capacity = capacity.min(MAX_BUNDLE_EXITS);
         let (mut exits, mut sent, mut examined) = (Vec::new(), Vec::<(Gap, Range)>::new(), *bounds);
-        let (mut refused, mut has_unlisted_token) = (None::<Gap>, false);
+        let (mut refused, mut postponed, mut has_unlisted_token) =
+            (None::<Gap>, None::<Gap>, false);
         let unsent = self.ranges.iterate_overlaps(*bounds).filter(|(_, range)| range.is_unsent());
         'parts: for (part, range) in unsent {
             for exit in run.get_exits_within(part) {
@@ -307,14 +370,27 @@ impl Pair {
                 let own =
                     Gap { start: exit.range_start.max(part.start), end: exit.position.next() };
                 let refusal = selection.filter.find_refusal(&exit.payment, selection.listed_tokens);
-                if let Some(refusal) = refusal {
+                if (refusal.is_some() || range.needs_grant)
+                    && exit.payment.terms.is_returnable()
+                    && !selection.filter.is_source_blocked
+                {
+                    if !range.needs_grant || self.return_grant == 0 {
+                        postponed.get_or_insert(own).end = own.end;
+                        continue;
+                    }
+                    self.return_grant -= 1;
+                } else if let Some(refusal) = refusal {
                     refused.get_or_insert(own).end = own.end;
                     has_unlisted_token |= refusal == FilterRefusal::UnlistedToken;
                     continue;
                 }
                 exits.push(ClaimedExit::from(exit));
                 match sent.last_mut() {
-                    Some((last, _)) if last.end == own.start => last.end = own.end,
+                    Some((last, sent_range))
+                        if last.end == own.start && sent_range.needs_grant == range.needs_grant =>
+                    {
+                        last.end = own.end
+                    }
                     _ => sent
                         .push((own, range.change_state(RangeState::Sent(selection.relayer), now))),
                 }
@@ -323,6 +399,7 @@ impl Pair {
         self.remove_unsent(examined);
         sent.into_iter().for_each(|(gap, range)| self.ranges.fill_range(gap, range));
         bounds.start = examined.end;
+        postponed.inspect(|range| self.add_postponed(*range));
         if let Some(range) = refused {
             let count = has_unlisted_token.then_some(selection.listed_tokens.len() as u64);
             let filter_id = selection.filter_id;
@@ -336,7 +413,7 @@ impl Pair {
             self.credit_sums[usize::from(*is_backlog)] += credit;
         }
         self.limit_range_count(now);
-        (refused.is_some() || !exits.is_empty()).then_some(exits)
+        (refused.or(postponed).is_some() || !exits.is_empty()).then_some(exits)
     }
 
     fn add_held(&mut self, added: HeldExits, now: Instant) {
@@ -347,8 +424,7 @@ impl Pair {
             (self.is_held_confirmed, self.noticed_at) = (false, None);
         }
         let held = self.held.get_or_insert(added);
-        held.range.start = held.range.start.min(added.range.start);
-        held.range.end = held.range.end.max(added.range.end);
+        held.range = span_ranges(held.range, added.range);
         held.listed_token_count = held.listed_token_count.or(added.listed_token_count);
     }
 
@@ -615,6 +691,7 @@ impl Pair {
                 created_at: left.created_at.min(right.created_at),
                 is_suspect: left.is_suspect || right.is_suspect,
                 is_unconfirmed: left.is_unconfirmed && right.is_unconfirmed,
+                needs_grant: left.needs_grant && right.needs_grant,
                 ..Range::new(RangeState::Unknown, false, now)
             })
         });

@@ -76,7 +76,7 @@ pub(super) struct PublisherState {
     /// The factor by which the host's congestion lengthens timeouts.
     pub stretch: f64,
     pub routers: Routers,
-    /// Only the destinations with unacknowledged or held exits.
+    /// Only the destinations with unacknowledged, held or postponed exits.
     pairs: BTreeMap<ChainId, Pair>,
     /// Only those that are not the default.
     filters: BTreeMap<ChainId, CachedFilter>,
@@ -160,6 +160,9 @@ impl PublisherState {
             pair.held = Some(held);
             pair.is_filter_stale = held.filter_id != FilterId::default();
         }
+        for (destination, range) in progress.postponed {
+            state.open_pair(destination, now).postponed = Some(range);
+        }
         state.set_registry(registry, now);
         state.schedule_tick(now);
         state
@@ -209,9 +212,13 @@ impl PublisherState {
             generation: self.generation,
             end: self.end,
             unacknowledged: Vec::from_iter(
-                pairs().filter_map(|(chain, pair)| Some((chain, pair.get_first_position()?))),
+                pairs()
+                    .filter_map(|(chain, pair)| Some((chain, pair.find_first_prompt_position()?))),
             ),
             held: pairs().filter_map(|(chain, pair)| Some((chain, pair.held?))).collect(),
+            postponed: Vec::from_iter(
+                pairs().filter_map(|(chain, pair)| Some((chain, pair.compute_postponed_span()?))),
+            ),
         })
     }
 
@@ -224,7 +231,7 @@ impl PublisherState {
         self.pairs.iter().filter_map(move |(&destination, pair)| {
             let is_late = pair.get_max_age(LATE_AGE, now)? >= min_age
                 && self.registry.get_chain(destination)?.is_active;
-            let (start, revision) = (pair.get_first_position()?, pair.revision);
+            let (start, revision) = (pair.find_first_prompt_position()?, pair.revision);
             is_late.then_some(LatePair { destination, start, revision })
         })
     }
@@ -413,6 +420,7 @@ impl PublisherState {
             return;
         }
         let has_ranges = pair.get_first_position().is_some();
+        let needs_tick = has_ranges || pair.postponed.is_some();
         let find_relayer = |routers: &Routers| routers.select_relayer(destination, usize::MAX, now);
         if pair.is_filter_stale
             && has_ranges
@@ -461,7 +469,7 @@ impl PublisherState {
             *time = self.min_lookup_time.max(*time);
             self.lookup_queue.insert((*time, destination));
         }
-        if has_ranges {
+        if needs_tick {
             self.schedule_tick(now);
         }
     }
@@ -675,6 +683,13 @@ impl PublisherState {
             RouterItem::Message(PeerMessage::Rejected(range)) if is_gateway => {
                 lossy_relayers = pair.record_missing(&[range], false, now);
             }
+            RouterItem::Message(PeerMessage::Postponed(ranges)) if is_credible => {
+                pair.record_postponed(&ranges, now);
+                self.change_count += 1;
+            }
+            RouterItem::Message(PeerMessage::ReturnGrant(count)) if is_credible => {
+                pair.record_return_grant(count.into(), now);
+            }
             RouterItem::Message(PeerMessage::Committed(ranges)) => {
                 pair.record_unconfirmed(&ranges, router, now);
             }
@@ -805,6 +820,20 @@ impl PublisherState {
         let gateways = &self.routers.gateways;
         for (&recipient, pair) in &mut self.pairs {
             pair.merge_backlog(now);
+            if pair.needs_return_grant() {
+                let attempt = pair.unanswered_offer_count;
+                pair.unanswered_offer_count += 1;
+                let router = match (recipient.0 as usize + attempt).checked_rem(gateways.len()) {
+                    Some(index) => Some(gateways[index]),
+                    None => self.routers.rotate_relayers(recipient, attempt, now),
+                };
+                // Only a repeated offer waits for the gateway's next batch.
+                if let Some(router) = router {
+                    let message = PeerMessage::ReturnOffer;
+                    let offer = AddressedMessage { recipient, is_watching: false, message };
+                    self.messages.entry((router, attempt == 0)).or_default().push(offer);
+                }
+            }
             let notice = pair.take_periodic_notice(get_min_age, !gateways.is_empty(), now);
             let Some((ranges, is_repeat)) = notice else { continue };
             let attempt = pair.unconfirmed_count;

@@ -11,9 +11,12 @@ use buttonwood_runtime::RateLimiter;
 use foldhash::HashMap;
 use tokio::time::Instant;
 
-use crate::ranges::RangeMap;
+use crate::ranges::{RangeMap, append_range};
 use crate::wire::{MAX_MESSAGE_RANGES, PeerMessage};
-use crate::{CREDIT_WINDOW, DeliveryOutcome, compute_bundle_credit};
+use crate::{
+    CREDIT_WINDOW, DeliveryOutcome, MAX_PERIOD_RETURNS, PostponedExits, ReturnBudget,
+    compute_bundle_credit,
+};
 
 /// Credit is returned once this much has accumulated. The acknowledgements return the rest.
 const MIN_RETURNED_CREDIT: u64 = CREDIT_WINDOW / 8;
@@ -63,6 +66,8 @@ pub(super) enum Action {
     Suspend(Sender, Duration),
     ReturnCredit(Sender, Vec<Gap>),
     Reject(ChainId, Gap),
+    Postpone(Sender, Vec<Gap>),
+    GrantReturns(Sender, u16),
     LeaveRelayer(NodeId),
 }
 
@@ -75,6 +80,7 @@ pub(super) struct SubscriberState {
     invalid_senders: BTreeSet<Sender>,
     invalid_period_end: Option<Instant>,
     exclusion_end: Option<Instant>,
+    return_grants: ReturnBudget,
     pub actions: Vec<Action>,
 }
 
@@ -87,6 +93,10 @@ struct Source {
     credited: Vec<Gap>,
     /// Each gap that its credited bundles have left pays for reading it.
     earned_gap_reads: u64,
+    /// No exit from this position on has been postponed.
+    postponed_end: Position,
+    /// How many exits may be postponed again without counting as waste, because they were granted.
+    granted_count: usize,
 }
 
 struct Account {
@@ -107,6 +117,21 @@ impl Source {
         self.accounts.iter_mut().find(|(node, _)| *node == router).map(|(_, account)| account)
     }
 
+    /// Returns how many of `postponed` the source had a reason to send: new exits, and granted ones.
+    fn excuse_postponed(&mut self, postponed: &PostponedExits) -> usize {
+        let Some((first, last)) = postponed.ranges.first().zip(postponed.ranges.last()) else {
+            return 0;
+        };
+        let is_new = first.start >= self.postponed_end;
+        self.postponed_end = self.postponed_end.max(last.end);
+        if is_new {
+            return postponed.count;
+        }
+        let excused_count = postponed.count.min(self.granted_count);
+        self.granted_count -= excused_count;
+        excused_count
+    }
+
     fn add_credited_range(&mut self, mut range: Gap) {
         if let Some(index) = self.credited.iter().rposition(|it| it.end == range.start) {
             range.start = self.credited.remove(index).start;
@@ -114,14 +139,6 @@ impl Source {
             self.credited.remove(0);
         }
         self.credited.push(range);
-    }
-}
-
-/// Joins adjoining bundles, so that a pair without manual exits keeps one range.
-fn append_range(ranges: &mut Vec<Gap>, range: Gap) {
-    match ranges.last_mut() {
-        Some(last) if last.end == range.start => last.end = range.end,
-        _ => ranges.push(range),
     }
 }
 
@@ -203,15 +220,19 @@ impl SubscriberState {
         source.find_account(sender.0).expect("the bundle keeps its account").queued_credit -=
             credit;
         match outcome {
-            DeliveryOutcome::Committed { credited_count } => {
+            DeliveryOutcome::Committed { credited_count, postponed } => {
                 if (credited_count, run_count) == (exit_count, 1) {
                     source.add_credited_range(range);
                 }
                 let earned = source.earned_gap_reads + 2 * credited_count.min(run_count) as u64;
                 source.earned_gap_reads = earned.min(MAX_EARNED_GAP_READS);
+                let useful_count = credited_count + source.excuse_postponed(&postponed);
                 self.return_credit(bundle);
+                if postponed.count > 0 {
+                    self.actions.push(Action::Postpone(sender, postponed.ranges));
+                }
                 let waste =
-                    if credited_count == 0 { credit } else { (exit_count - credited_count) as u64 };
+                    if useful_count == 0 { credit } else { (exit_count - useful_count) as u64 };
                 self.charge_waste(sender, waste, now);
             }
             DeliveryOutcome::Dropped => {
@@ -234,6 +255,16 @@ impl SubscriberState {
             let ranges = unite_ranges(account.committed.drain(..));
             let ranges = ranges.iter().map(|(range, ())| range).collect();
             self.actions.push(Action::ReturnCredit(sender, ranges));
+        }
+    }
+
+    /// Answers an offer of the admitted `sender` with its share of the returns.
+    pub fn grant_returns(&mut self, sender: Sender, now: Instant) {
+        let count = self.return_grants.take_returns(sender.1, MAX_PERIOD_RETURNS, now);
+        let source = self.sources.get_mut(&sender.1).expect("the sender was admitted");
+        source.granted_count = (source.granted_count + count).min(2 * MAX_PERIOD_RETURNS);
+        if count > 0 {
+            self.actions.push(Action::GrantReturns(sender, count as u16));
         }
     }
 

@@ -11,11 +11,11 @@ import {
   createReference,
   createSection,
   createTable,
-  createTransferLink,
   createWalletLink,
 } from "./dom.js";
 import { formatCount, formatPreciseTime } from "./format.js";
 import { createLoadedView, createPagedView } from "./loading.js";
+import { createPaymentLink, createSenderLink } from "./returns.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
 import { createValidatedView } from "./validation.js";
@@ -80,10 +80,10 @@ function createEntryView(chain, firstPageToken, signal) {
     render(entries) {
       const rows = entries.map(({ entry, debit, credit }) => [
         formatPreciseTime(entry.bookedAtMs),
-        createTransferLink(entry),
+        createPaymentLink(entry),
         debit ? createAmount(entry) : "",
         credit ? createAmount(entry) : "",
-        createWalletLink(entry.sender, entry.source),
+        createSenderLink(entry),
         createWalletLink(entry.recipient, entry.destination),
         createReference(entry),
       ]);

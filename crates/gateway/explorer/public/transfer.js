@@ -16,6 +16,7 @@ import {
 } from "./dom.js";
 import { formatPreciseTime } from "./format.js";
 import { createLiveView, createPagedView } from "./loading.js";
+import { describeReturnReason } from "./returns.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, loadListings } from "./tokens.js";
 import { createValidatedView } from "./validation.js";
@@ -27,6 +28,10 @@ const POLL_INTERVAL_FACTOR = 1.25;
 /** The gateway asks a chain about each output, so a transfer with many is polled less often. */
 const POLL_INTERVAL_PER_OUTPUT_MS = 30;
 
+/** The latest that these pages can show. */
+const PROTOCOL_VERSION = 2;
+const FINAL_STAGES = ["STAGE_SETTLED", "STAGE_RETURNED"];
+
 const NOT_FOUND_ADVICE =
   "The id may be mistyped, or the transfer may still arrive, so do not pay again under another id. Check the sender's history. This page updates by itself.";
 
@@ -35,6 +40,12 @@ export const SELF_TRANSFER_NOTE =
 
 const RECORDS_NOTE =
   "This operation pays nobody. It sets records of the wallet, with which a payout prevents paying twice.";
+
+const RULES_NOTE =
+  "This operation pays nobody. The token authority changes which wallets may pay or be paid.";
+
+const RETURNED_NOTE =
+  "A returned output is never credited to its recipient. Its amount goes back to the sender, whose history shows when it has arrived.";
 
 /** With these, the destination may have credited the transfer although its stage does not say so. */
 const UNKNOWN_STAGE_WAITS = [
@@ -76,6 +87,7 @@ const WAITS = new Map([
 
 /** @param {string} waitingFor */
 export function describeWait(waitingFor) {
+  if (waitingFor === "WAITING_FOR_NOTHING_RETURNED") return "Returned to its sender";
   return `Waits for ${WAITS.get(waitingFor) ?? waitingFor}`;
 }
 
@@ -83,9 +95,15 @@ export function describeWait(waitingFor) {
  * @param {Exit} exit
  * @param {OutputStatus} output
  */
-function describeOutput({ source, destination, position }, output) {
+function describeOutput({ source, destination, position, terms }, output) {
   const { stage, waitingFor = "", destinationHeight, receipt } = output;
   const cell = createElement("span");
+  if (stage === "STAGE_RETURNED") {
+    const { returnReason = "", returnedAtMs = "0" } = output;
+    const details = `${formatPreciseTime(returnedAtMs)}, because ${describeReturnReason(returnReason)}.`;
+    cell.append(createBadge("warning", "Returned"), ` ${details}`);
+    return cell;
+  }
   cell.append(
     stage === "STAGE_SETTLED" ? createBadge("good", "Settled") : `${describeWait(waitingFor)}.`,
   );
@@ -96,6 +114,9 @@ function describeOutput({ source, destination, position }, output) {
   } else if (/MANUAL_CLAIM|BELOW_MINIMUM/.test(waitingFor)) {
     const command = `buttonwood claim --source ${source} --position ${position}`;
     cell.append(" Anyone can run ", createElement("code", {}, command));
+  }
+  if (stage === "STAGE_EXIT_CERTIFIED" && terms?.deadlineMs) {
+    cell.append(` After ${formatPreciseTime(terms.deadlineMs)} it can only be returned.`);
   }
   return cell;
 }
@@ -132,6 +153,18 @@ function renderStatus(status, source, isLocal) {
       ),
     ];
   }
+  if (stage === "STAGE_RETURNED") {
+    const hasCredit = status.outputs?.some((output) => output.stage === "STAGE_SETTLED");
+    const verdict = hasCredit ? "Partly settled, and partly returned" : "Returned";
+    return [
+      createSection(
+        "Status",
+        createElement("p", { role: "status" }, createElement("strong", {}, verdict)),
+        createElement("p", {}, "Source: ", createEpochLink(source, sourceHeight)),
+        createNote(RETURNED_NOTE),
+      ),
+    ];
+  }
   const reachedIndex = [...STAGES.keys()].indexOf(stage);
   const isUnknown = UNKNOWN_STAGE_WAITS.includes(waitingFor);
   const steps = [...STAGES].slice(0, isLocal ? 2 : undefined).map(([step, name], index) => {
@@ -160,18 +193,27 @@ function renderStatus(status, source, isLocal) {
 }
 
 /**
+ * Returns `undefined` unless the operation is one that pays nobody.
+ * @param {Responses["GetPayments"]} operation
+ */
+function findNonPaymentNote({ setsRecords, setsWalletRules, newTokenAuthority }) {
+  if (setsRecords) return RECORDS_NOTE;
+  if (setsWalletRules) return RULES_NOTE;
+  return (
+    newTokenAuthority &&
+    `This operation pays nobody. It makes ${newTokenAuthority} the token authority.`
+  );
+}
+
+/**
  * @param {Responses["GetPayments"]} operation
  * @param {TransferStatus | undefined} status Absent until it has been read.
  * @param {boolean} isLocal
  * @param {string} sender
  */
 function renderPayments(operation, status, isLocal, sender) {
-  const { payments = [], mint, setsRecords, newTokenAuthority } = operation;
-  if (newTokenAuthority) {
-    const note = `This operation pays nobody. It makes ${newTokenAuthority} the token authority.`;
-    return [createSection("Payment", createNote(note))];
-  }
-  if (setsRecords) return [createSection("Payment", createNote(RECORDS_NOTE))];
+  const [{ payments = [], mint }, note] = [operation, findNonPaymentNote(operation)];
+  if (note) return [createSection("Payment", createNote(note))];
   if (payments.length === 0) return [];
   const rows = payments.map((payment, index) => {
     const cells = [createAmount(payment), createWalletLink(payment.recipient, payment.destination)];
@@ -221,11 +263,11 @@ function createStatusView(transfer, signal) {
   /** @type {Responses["GetPayments"]} */
   let operation = {};
   const isLocal = () =>
-    Boolean(operation.setsRecords ?? operation.newTokenAuthority) ||
+    findNonPaymentNote(operation) !== undefined ||
     operation.payments?.[0]?.destination === transfer.source;
   /** Needs only the source, so it shows a transfer whose status cannot be read. */
   async function loadPayments() {
-    if (operation.payments ?? operation.setsRecords ?? operation.newTokenAuthority) return;
+    if (operation.payments ?? findNonPaymentNote(operation)) return;
     const found = await callApi("GetPayments", transfer, signal);
     await loadListings(found.payments ?? [], signal);
     operation = found;
@@ -234,7 +276,8 @@ function createStatusView(transfer, signal) {
   }
   const view = createLiveView(signal, async () => {
     await loadPayments();
-    const status = await callApi("GetTransferStatus", { ...transfer, allowPartial: true }, signal);
+    const request = { ...transfer, allowPartial: true, protocolVersion: PROTOCOL_VERSION };
+    const status = await callApi("GetTransferStatus", request, signal);
     // It may have executed between the two calls.
     if (status.sourceHeight) await loadPayments();
     patchChildren(paymentView, renderPayments(operation, status, isLocal(), transfer.sender));
@@ -243,10 +286,10 @@ function createStatusView(transfer, signal) {
     backoffMs = Math.min(backoffMs * POLL_INTERVAL_FACTOR, MAX_POLL_INTERVAL_MS);
     const nodes = renderStatus(status, transfer.source, isLocal());
     const openExits = exits.filter(
-      (_, index) => status.outputs?.[index]?.stage !== "STAGE_SETTLED",
+      (_, index) => !FINAL_STAGES.includes(status.outputs?.[index]?.stage ?? ""),
     );
     if (openExits.length > 0) awaitedChains = new Set(openExits.map((exit) => exit.destination));
-    if (status.stage !== "STAGE_SETTLED") return { nodes, intervalMs };
+    if (!FINAL_STAGES.includes(status.stage)) return { nodes, intervalMs };
     settlement.abort();
     problems.remove();
     return { nodes };

@@ -34,6 +34,7 @@ export interface Payment {
   amount: string;
   transferId: string;
   reference?: string;
+  terms?: { returnable?: boolean; deadlineMs?: string; returnReason?: string };
 }
 
 export type Exit = Payment & { position: string };
@@ -66,6 +67,8 @@ export interface OutputStatus {
   waitingFor?: string;
   destinationHeight?: string;
   receipt?: { certificate: Certificate };
+  returnReason?: string;
+  returnedAtMs?: string;
 }
 
 export interface TransferStatus {
@@ -101,6 +104,7 @@ export interface Responses {
     payments?: Pick<Payment, "destination" | "recipient" | "token" | "amount" | "reference">[];
     mint?: boolean;
     setsRecords?: boolean;
+    setsWalletRules?: boolean;
     newTokenAuthority?: string;
   };
   GetChainRules: {

@@ -10,11 +10,11 @@ import {
   createReference,
   createSection,
   createTable,
-  createTransferLink,
   createWalletLink,
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPagedView } from "./loading.js";
+import { createPaymentLink, createSenderLink, isReturn } from "./returns.js";
 import { createStatementForm } from "./statement.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
@@ -66,11 +66,9 @@ function createBalanceView(account, signal) {
  */
 function createTransferTable(transfers, isSender) {
   const rows = transfers.map(({ exit, waitingFor, bookedAtMs }) => [
-    createTransferLink(exit),
+    createPaymentLink(exit),
     createAmount(exit),
-    isSender
-      ? createWalletLink(exit.recipient, exit.destination)
-      : createWalletLink(exit.sender, exit.source),
+    isSender ? createWalletLink(exit.recipient, exit.destination) : createSenderLink(exit),
     formatTime(bookedAtMs),
     describeWait(waitingFor),
     createReference(exit),
@@ -136,6 +134,12 @@ function isSelfTransfer({ selfTransfer = false }) {
   return selfTransfer;
 }
 
+/** @param {NonNullable<Responses["ListHistory"]["entries"]>[number]} entry */
+function describeKind(entry) {
+  if (isSelfTransfer(entry)) return "to itself";
+  return isReturn(entry) ? "return" : entry.kind.replace("ENTRY_KIND_", "").toLowerCase();
+}
+
 /**
  * @param {Account} account
  * @param {string} reference Empty for every entry.
@@ -153,10 +157,10 @@ function createHistoryView(account, reference, signal) {
     },
     render(entries) {
       const rows = entries.map((entry) => [
-        createTransferLink(entry),
-        isSelfTransfer(entry) ? "to itself" : entry.kind.replace("ENTRY_KIND_", "").toLowerCase(),
+        createPaymentLink(entry),
+        describeKind(entry),
         createAmount(entry),
-        createWalletLink(entry.sender, entry.source),
+        createSenderLink(entry),
         createWalletLink(entry.recipient, entry.destination),
         formatTime(entry.bookedAtMs),
         createReference(entry),

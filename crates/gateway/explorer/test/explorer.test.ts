@@ -87,6 +87,28 @@ test("a transfer's stages and a wallet's statement show booking times", async (c
   }
 });
 
+test("a returned output is not shown as settled, and its return links to its transfer", async (context) => {
+  const recipient = await generateAddress();
+  await submitAction(0, { kind: "setWallet", wallet: recipient, state: "blocked" });
+  const payment = { recipient, token: "1:0", amount: 5n, returnable: true };
+  const outputs = [{ ...payment, destination: 0, claimMode: "automatic" } as const];
+  const { transferId } = await submitAction(1, { kind: "withdraw", outputs });
+  const page = await openPage(context);
+  await submitSearch(page, transferId);
+  await waitForText(findSection(page, "Outputs"), "because the recipient's wallet is blocked");
+  assert.equal(await findSection(page, "Status").getByRole("status").textContent(), "Returned");
+
+  await waitUntil("the return is credited", async () => {
+    const entries = client.listHistory({ chain: 1, wallet: alice.address });
+    for await (const { terms } of entries) if (terms?.returnReason) return true;
+    return false;
+  });
+  await page.goto(`${devnet.explorerUrl}#/wallet/${alice.address}?chain=1`);
+  await waitForText(findSection(page, "Unclaimed transfers from"), "Returned to its sender");
+  await page.getByRole("row", { name: "Returned by" }).getByRole("link").first().click();
+  await waitForText(findSection(page, "Outputs"), "because the recipient's wallet is blocked");
+});
+
 test("a wallet's history is filtered by a reference, which stays text", async (context) => {
   const [recipient, reference] = [await generateAddress(), "<b>INV 1&2</b>#é"];
   for (const text of [reference, "INV 2"]) {

@@ -54,6 +54,7 @@ require_chain! {
     GetRecordsRequest: chain;
     GetReplicaStatusRequest: chain;
     GetStatementRequest: chain;
+    GetWalletStatesRequest: chain;
     GetWitnessRequest: chain;
     ListBalancesRequest: chain;
     ListCertificatesRequest: chain;

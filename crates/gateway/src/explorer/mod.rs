@@ -39,6 +39,7 @@ const FILES: &[(&str, &[u8])] = embed_files![
     "loading.js",
     "main.js",
     "overview.js",
+    "returns.js",
     "statement.js",
     "summary.js",
     "throughput.js",

@@ -17,7 +17,7 @@ pub use self::error::RegistryError;
 use crate::token_listing::TokenList;
 use crate::{
     ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, NodeId, Operation, OperationError,
-    ProtocolVersion, PublicKey, RegistryVersion, TokenId, TokenListing,
+    Output, ProtocolVersion, PublicKey, RegistryVersion, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -252,19 +252,20 @@ impl Registry {
     }
 
     /// Checks that `version` upgrades the chain of an `operation` that needs protocol version 2, and
-    /// the destination of each output with a reference.
+    /// the destination of each output that needs it.
     pub fn check_upgrades(
         &self,
         operation: &Operation,
         version: RegistryVersion,
     ) -> Result<(), OperationError> {
-        if operation.measure_references() + operation.measure_records() == 0
-            && operation.action.get_new_authority().is_none()
+        if operation.measure_optional_fields() + operation.measure_records() == 0
+            && !operation.action.is_chain_rule()
+            && operation.get_outputs().iter().all(Output::is_plain)
         {
             return Ok(());
         }
-        let referenced = operation.get_outputs().iter().filter(|it| it.reference.is_some());
-        let mut chains = [operation.chain].into_iter().chain(referenced.map(|it| it.destination));
+        let flagged = operation.get_outputs().iter().filter(|it| !it.is_plain());
+        let mut chains = [operation.chain].into_iter().chain(flagged.map(|it| it.destination));
         let chain = chains.find(|chain| !self.is_chain_upgraded_at(*chain, version));
         chain.map_or(Ok(()), |chain| Err(OperationError::NotUpgraded(chain)))
     }

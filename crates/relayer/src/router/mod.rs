@@ -138,13 +138,7 @@ impl Router {
                 Some(session) if session.filters.get_filter(source).0 != filter_id => {
                     Some(RouterItem::Subscribed(session.filters.get_filter(source).0))
                 }
-                Some(it)
-                    if !has_exits
-                        || it.filters.is_blocked(source)
-                        || it.is_suspended(source, now) =>
-                {
-                    None
-                }
+                Some(it) if !has_exits || it.is_suspended(source, now) => None,
                 Some(_) => {
                     let item = RouterItem::Bundle { context: context.clone(), body };
                     let share_bytes = QUEUED_BYTES_PER_CREDIT * window;

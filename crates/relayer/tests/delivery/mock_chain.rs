@@ -197,7 +197,10 @@ impl ChainState {
                 self.credits.entry((exit.source, exit.position)).or_insert(credit);
             }
         }
-        DeliveryOutcome::Committed { credited_count: self.credits.len() - previous_count }
+        DeliveryOutcome::Committed {
+            credited_count: self.credits.len() - previous_count,
+            postponed: Default::default(),
+        }
     }
 
     fn find_gap(&self, source: ChainId, from: Position) -> Gap {

@@ -100,7 +100,12 @@ impl ClaimSink for Chain {
         // The caller may hold a lock that `report` takes.
         let outcome = match (self.verify_claims(bundle), self.jobs.try_reserve()) {
             (Ok(claims), Ok(permit)) => {
-                let report = |credited_count| report(DeliveryOutcome::Committed { credited_count });
+                let report = |credited_count| {
+                    report(DeliveryOutcome::Committed {
+                        credited_count,
+                        postponed: Default::default(),
+                    })
+                };
                 return permit.send(Job::Claims(claims, Box::new(report)));
             }
             (Err(error), _) if !error.is_retriable() => DeliveryOutcome::Invalid,

@@ -108,7 +108,7 @@ impl Sealer {
     /// Applies a certified epoch that this sealer has not sealed.
     pub fn replay_epoch(&mut self, record: &EpochRecord) {
         let (executed, _) = self.state.apply_input(&record.witness.input);
-        executed.credits.iter().for_each(|exit| self.ledger.apply_credit(&exit.payment));
+        executed.iterate_credits().for_each(|(_, exit)| self.ledger.apply_credit(&exit.payment));
         let timestamp_ms = executed.header.timestamp_ms;
         for signed in &record.operations {
             let result = self.ledger.apply_operation(
@@ -118,7 +118,8 @@ impl Sealer {
             );
             result.expect("an honest chain certifies only valid operations");
         }
-        let epoch = Epoch::new(record, executed, LedgerBatch::new(&record.operations));
+        let epoch =
+            Epoch::new(record, executed, LedgerBatch::new(&record.operations, timestamp_ms));
         self.history.lock().add_ordinary_epoch(Arc::new(epoch), &record.operations);
     }
 
@@ -230,21 +231,25 @@ impl Sealer {
                         !history.credits.contains_key(&key) && positions.insert(key)
                     });
                     let exits = claims.as_ref().map_or(&[][..], |claims| &claims.exits);
-                    exits.iter().for_each(|exit| self.ledger.apply_credit(&exit.payment));
+                    let credits = exits
+                        .iter()
+                        .filter(|it| !it.payment.terms.is_expired_at(input.timestamp_ms));
+                    credits.for_each(|exit| self.ledger.apply_credit(&exit.payment));
                     let credited_count = exits.len();
                     bundles.extend(claims);
                     answers.push(Box::new(move || report(credited_count)));
                 }
             }
         }
-        let batch = LedgerBatch::new(&operations);
-        let input = EpochInput {
+        let batch = LedgerBatch::new(&operations, input.timestamp_ms);
+        let mut input = EpochInput {
             ledger_hash: batch.compute_ledger_hash(),
             claims: merge_claims(bundles),
             token_operations: batch.token_operations.clone(),
             withdrawals: batch.withdrawals.clone(),
             ..input
         };
+        input.return_expired_claims();
         let (executed, previous) = self.state.apply_input(&input);
         let record = EpochRecord { witness: Witness::new(previous, input), operations };
         let epoch = Arc::new(Epoch::new(&record, executed, batch));

@@ -138,7 +138,7 @@ impl Chain {
     async fn find_credit(&self, source: ChainId, position: Position) -> Option<ClaimReceipt> {
         let (height, index) = *self.lock_history().credits.get(&(source, position))?;
         let (epoch, certificate) = self.load_ordinary_epoch(height).await;
-        Some(epoch.build_claim_receipt(index, certificate))
+        epoch.build_claim_receipt(index, certificate).ok()
     }
 
     fn queue_job(&self, job: Job) -> Result<(), ApiError> {
@@ -218,18 +218,21 @@ impl Chain {
             let Some(entry) = entry.filter(|_| transfer_count < MAX_PAGE_TRANSFERS) else { break };
             let (certificate, witness_bytes) =
                 (entry.certificate.clone(), entry.get_witness_bytes());
-            let transfers = match (kind, &entry.epoch) {
+            let (transfers, returns) = match (kind, &entry.epoch) {
                 (TransferKind::Credits, SealedEpoch::Ordinary(epoch)) => {
-                    epoch.executed.credits.clone()
+                    (epoch.executed.credits.clone(), epoch.executed.returns.clone())
                 }
-                (TransferKind::Credits, SealedEpoch::Spam(_)) => Vec::new(),
+                (TransferKind::Credits, SealedEpoch::Spam(_)) => Default::default(),
                 (TransferKind::Exits, _) => {
                     self.refuse_if_withholding()?;
-                    run_blocking(move || entry.load_exit_log().get_exits().to_vec()).await
+                    (
+                        run_blocking(move || entry.load_exit_log().get_exits().to_vec()).await,
+                        Vec::new(),
+                    )
                 }
             };
             transfer_count += transfers.len();
-            epochs.push(EpochTransfers { certificate, transfers, witness_bytes });
+            epochs.push(EpochTransfers::new(certificate, (transfers, &returns), witness_bytes));
         }
         Ok(epochs)
     }

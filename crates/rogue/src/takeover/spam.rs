@@ -6,7 +6,7 @@ use std::sync::Arc;
 use buttonwood_merkle::log::{GroupedLog, MerkleLog, compute_root};
 use buttonwood_protocol::{
     Address, Amount, Certificate, ChainId, ClaimBundle, ClaimMode, EpochHeader, ExecutedEpoch,
-    Exit, Hash, Payment, Position, TransferId, Withdrawal, hash_exits,
+    Exit, Hash, Payment, PaymentTerms, Position, TransferId, Withdrawal, hash_exits,
 };
 use rayon::prelude::*;
 
@@ -35,6 +35,7 @@ impl SpamPlan {
             transfer_id,
             claim_mode,
             reference: None,
+            terms: PaymentTerms::Final,
         }
     }
 

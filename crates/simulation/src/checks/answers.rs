@@ -11,6 +11,7 @@ use buttonwood_protocol::{
 use super::chain_rules::{exceeds_a_capacity, may_lack_authority};
 use super::model::{get_operation_key, list_debits};
 use super::records::has_failed_precondition;
+use super::returns::has_refused_wallet;
 use super::{Model, Verdict, check_calls, ensure};
 use crate::Call;
 
@@ -22,7 +23,10 @@ pub(super) fn check_errors(model: &Model) -> Verdict {
     check_calls(model, |_, call| {
         let results = call.list_operation_results();
         if results.is_empty() {
-            let error = call.list_errors().into_iter().find(|error| !error.is_retriable());
+            let error = call
+                .list_errors()
+                .into_iter()
+                .find(|error| !error.is_retriable() && error.return_receipt.is_none());
             return error.map_or(Ok(()), |error| Err(error.to_string()));
         }
         for (signed, result) in results {
@@ -81,6 +85,9 @@ fn is_justified(model: &Model, call: &Call, signed: &SignedOperation, error: &Ap
         ErrorCode::PermissionDenied => model
             .list_covering_signings(signed)
             .any(|(refused, _)| may_lack_authority(model, refused)),
+        ErrorCode::WalletBlocked | ErrorCode::WalletNotOpen => model
+            .list_covering_signings(signed)
+            .any(|(refused, height)| has_refused_wallet(model, (refused, error.code), height)),
         ErrorCode::UpgradeRequired => {
             model.list_covering_signings(signed).any(|(refused, height)| {
                 let epoch = model.get_epoch(call.chain, height);
@@ -161,6 +168,9 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
         for receipt in call.list_claim_receipts() {
             verify_answer(model, call, |registry| receipt.verify(registry, cache))?;
         }
+        for receipt in call.list_return_receipts() {
+            verify_answer(model, call, |registry| receipt.verify(registry, cache))?;
+        }
         match (&call.request, &call.result) {
             (
                 ChainRequest::SubmitOperations(request),
@@ -172,7 +182,10 @@ pub(super) fn check_proofs(model: &Model) -> Verdict {
                 ensure!(request.bundle.exits.len() == results.len(), "an exit has no result");
                 for (exit, result) in request.bundle.iterate_exits().zip(results) {
                     ensure!(
-                        result.iter().all(|receipt| receipt.exit == exit),
+                        match result {
+                            Ok(receipt) => receipt.exit == exit,
+                            Err(error) => error.return_receipt.iter().all(|it| it.is_for(&exit)),
+                        },
                         "the receipt is for another exit"
                     );
                 }

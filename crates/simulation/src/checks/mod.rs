@@ -6,6 +6,7 @@ mod chain_rules;
 mod ledger;
 mod model;
 mod records;
+mod returns;
 mod statements;
 mod statuses;
 mod time;
@@ -13,7 +14,7 @@ mod time;
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub(crate) use model::{find_exit_epoch, list_credits, list_exits};
+pub(crate) use model::{find_exit_epoch, list_claims, list_credits, list_exits};
 
 use self::model::Model;
 use crate::{Call, Outcome};
@@ -41,6 +42,8 @@ const CHECKS: &[(&str, Check)] = &[
     ("never over quota", certificates::check_quota),
     ("limits and authorities bind", chain_rules::check_chain_rules),
     ("one credit a position", ledger::check_credits),
+    ("each exit is credited or returned at most once", returns::check_outcomes),
+    ("returns and credits follow the wallet rules", returns::check_reasons),
     ("acknowledged claims stay claimed", statuses::check_claim_statuses),
     ("operation statuses move forward", statuses::check_operation_statuses),
     ("expired is final", statuses::check_expiry),

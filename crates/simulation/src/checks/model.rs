@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Action, Address, CertifiedEpoch, ChainId, Exit, Height, Position, RecordKey, Registry,
-    SignedOperation, TokenId, TransferId, WalletRecord,
+    Action, Address, CertifiedEpoch, ChainId, ClaimMode, Exit, Height, Payment, PaymentTerms,
+    Position, RecordKey, Registry, ReturnReason, SignedOperation, TokenId, TransferId, Unaligned,
+    WalletRecord, Withdrawal,
 };
 
 use crate::{Call, CallStart, Outcome};
@@ -25,10 +26,14 @@ pub(super) struct Model<'a> {
     pub exits: BTreeMap<ExitKey, Exit>,
     /// The first credit of each exit, with its height on the destination.
     pub credits: BTreeMap<ExitKey, (Height, Exit)>,
+    /// Likewise its first return.
+    pub returns: BTreeMap<ExitKey, (Height, ReturnReason)>,
     /// Each balance after every change, in order. Signed, so that an overdraft shows.
     pub balances: BTreeMap<(ChainId, Address, TokenId), Vec<(Height, i128)>>,
     /// Each record after every change, in order.
     pub records: BTreeMap<RecordId, Vec<(Height, &'a WalletRecord)>>,
+    /// By chain id, the actions that set a wallet's state or require open wallets, in order.
+    pub wallet_rules: Vec<Vec<(Height, &'a Action)>>,
     /// By chain id, then by a count of calls: the highest height that those calls saw certified.
     acknowledged_heights: Vec<Vec<Height>>,
 }
@@ -40,10 +45,15 @@ pub(super) fn get_operation_key(signed: &SignedOperation) -> OperationKey {
 /// Lists the exits of a chain's `epochs`, which start at height 1.
 pub(crate) fn list_exits(epochs: &[CertifiedEpoch]) -> Vec<Exit> {
     let (mut exits, mut range_starts) = (Vec::new(), BTreeMap::new());
-    for CertifiedEpoch { certificate, record } in epochs {
+    for epoch @ CertifiedEpoch { certificate, record } in epochs {
         let (source, first_position) =
             (certificate.header.chain, certificate.header.first_position);
-        for (offset, withdrawal) in (0..).zip(&record.witness.input.withdrawals) {
+        let returns =
+            list_claims(epoch).filter_map(|(exit, reason)| Some(build_return(exit, reason?)));
+        let mut withdrawals =
+            Vec::from_iter(returns.chain(record.witness.input.withdrawals.clone()));
+        withdrawals.sort_by_key(|withdrawal| withdrawal.destination);
+        for (offset, withdrawal) in (0..).zip(withdrawals) {
             let (destination, position) =
                 (withdrawal.destination, Position(first_position.0 + offset));
             let range_start = range_starts.insert(destination, position.next()).unwrap_or_default();
@@ -59,12 +69,32 @@ pub(crate) fn list_exits(epochs: &[CertifiedEpoch]) -> Vec<Exit> {
     exits
 }
 
-pub(crate) fn list_credits(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit> {
-    let sources = epoch.record.witness.input.claims.iter().flat_map(|claims| &claims.sources);
-    let destination = epoch.certificate.header.chain;
-    sources.flat_map(move |claims| {
+fn build_return(exit: Exit, reason: ReturnReason) -> Withdrawal {
+    let payment = Payment {
+        sender: Address([0; 20]),
+        recipient: exit.payment.sender,
+        claim_mode: ClaimMode::Automatic,
+        terms: PaymentTerms::Return { original_position: Unaligned(exit.position), reason },
+        ..exit.payment
+    };
+    Withdrawal { destination: exit.source, payment }
+}
+
+/// Yields each exit whose position `epoch` spends, with the reason if it is returned.
+pub(crate) fn list_claims(
+    epoch: &CertifiedEpoch,
+) -> impl Iterator<Item = (Exit, Option<ReturnReason>)> {
+    let (input, destination) = (&epoch.record.witness.input, epoch.certificate.header.chain);
+    let exits = input.claims.iter().flat_map(|claims| &claims.sources).flat_map(move |claims| {
         claims.exits.iter().map(move |exit| exit.to_exit(claims.source.chain, destination))
-    })
+    });
+    let reasons =
+        BTreeMap::from_iter(input.extension.returns.iter().map(|it| (it.claim_index, it.reason)));
+    exits.zip(0..).map(move |(exit, index)| (exit, reasons.get(&index).copied()))
+}
+
+pub(crate) fn list_credits(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit> {
+    list_claims(epoch).filter(|(_, reason)| reason.is_none()).map(|(exit, _)| exit)
 }
 
 /// Lists the heights that the answer to `call` shows to be certified. A credit shows that of its
@@ -114,8 +144,10 @@ impl<'a> Model<'a> {
             exits: exits.map(|exit| ((exit.source, exit.position), exit)).collect(),
             submissions: BTreeMap::new(),
             credits: BTreeMap::new(),
+            returns: BTreeMap::new(),
             balances: BTreeMap::new(),
             records: BTreeMap::new(),
+            wallet_rules: vec![Vec::new(); outcome.epochs.len()],
             acknowledged_heights: vec![vec![Height(0)]; outcome.epochs.len()],
         };
         for genesis in &outcome.chain_geneses {
@@ -163,6 +195,10 @@ impl<'a> Model<'a> {
                 Action::Withdraw { .. }
                 | Action::SetRecords { .. }
                 | Action::SetTokenAuthority { .. } => continue,
+                Action::SetWallet { .. } | Action::RequireOpenWallets { .. } => {
+                    self.wallet_rules[chain.0 as usize].push((height, &signed.operation.action));
+                    continue;
+                }
                 Action::Transfer { recipient, token, amount }
                 | Action::TransferWithReference { recipient, token, amount, .. } => {
                     (recipient, token, amount)
@@ -174,7 +210,11 @@ impl<'a> Model<'a> {
             };
             self.change_balance((chain, recipient, token), height, amount.0 as i128);
         }
-        for exit in list_credits(epoch) {
+        for (exit, reason) in list_claims(epoch) {
+            if let Some(reason) = reason {
+                self.returns.entry((exit.source, exit.position)).or_insert((height, reason));
+                continue;
+            }
             self.credits.entry((exit.source, exit.position)).or_insert((height, exit));
             let key = (chain, exit.payment.recipient, exit.payment.token);
             self.change_balance(key, height, exit.payment.amount.0 as i128);

@@ -19,7 +19,20 @@ enum Status {
 }
 
 pub(super) fn check_claim_statuses(model: &Model) -> Verdict {
-    check_statuses(model, list_claim_statuses, |key| Some(model.credits.get(key)?.0))
+    let list_statuses = |call: &Call| {
+        let mut statuses = list_claim_statuses(call);
+        // That call reports only credits.
+        statuses.retain(|(key, status)| {
+            !(matches!(call.request, ChainRequest::GetClaim(_))
+                && *status == Status::Absent
+                && model.returns.contains_key(key))
+        });
+        statuses
+    };
+    let find_return = |key: &ExitKey| Some(model.returns.get(key)?.0);
+    check_statuses(model, list_statuses, |key| {
+        model.credits.get(key).map(|it| it.0).or(find_return(key))
+    })
 }
 
 pub(super) fn check_operation_statuses(model: &Model) -> Verdict {
@@ -30,7 +43,7 @@ pub(super) fn check_operation_statuses(model: &Model) -> Verdict {
 /// began, and is `Certified` once any client has seen that height certified.
 fn check_statuses<K: Ord + Copy + Debug>(
     model: &Model,
-    list_statuses: fn(&Call) -> Vec<(K, Status)>,
+    list_statuses: impl Fn(&Call) -> Vec<(K, Status)>,
     find_height: impl Fn(&K) -> Option<Height>,
 ) -> Verdict {
     // For each key, the index of the first call that reported it committed.
@@ -72,14 +85,15 @@ fn list_claim_statuses(call: &Call) -> Vec<(ExitKey, Status)> {
             match status {
                 ExitStatus::Unclaimed { .. } => return vec![(key, Status::Absent)],
                 ExitStatus::Committed { height } => return vec![(key, Status::Committed(*height))],
-                ExitStatus::Claimed(_) => {}
+                ExitStatus::Claimed(_) | ExitStatus::Returned(_) => {}
             }
         }
         _ => {}
     }
-    let statuses = call.list_claim_receipts().into_iter().map(|receipt| {
-        let key = (receipt.exit.source, receipt.exit.position);
-        (key, Status::Certified(receipt.certificate.header.height))
+    let credits = call.list_claim_receipts().into_iter().map(|it| (&it.exit, &it.certificate));
+    let returns = call.list_return_receipts().into_iter().map(|it| (&it.exit, &it.certificate));
+    let statuses = credits.chain(returns).map(|(exit, certificate)| {
+        ((exit.source, exit.position), Status::Certified(certificate.header.height))
     });
     statuses.collect()
 }

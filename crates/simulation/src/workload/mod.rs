@@ -4,6 +4,7 @@
 mod reads;
 mod records;
 mod refusals;
+mod returns;
 mod writes;
 
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 use buttonwood_messages::chain::{GetClaimProof, SubmitClaim, SubmitOperations};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output,
+    Action, Address, Amount, ChainId, ClaimMode, Operation, OperationReceipt, Output, OutputTerms,
     ProtocolVersion, Reference, SignedOperation, TokenOperation,
 };
 use futures::future::join_all;
@@ -36,6 +36,9 @@ impl Generator {
         {
             return self.send_burst(chain).await;
         }
+        if self.client.network.configuration.has_returns && self.draw_one_in(6) {
+            return self.change_wallet_rule(chain).await;
+        }
         if self.draw_one_in(12) {
             return self.resend_after_funding(chain).await;
         }
@@ -64,7 +67,8 @@ impl Generator {
             let draw_output = |_| {
                 let output = self.draw_output(chain);
                 let reference = output.reference.filter(|_| is_upgraded);
-                Output { claim_mode: ClaimMode::Automatic, reference, ..output }
+                let terms = if is_upgraded { output.terms } else { OutputTerms::Final };
+                Output { claim_mode: ClaimMode::Automatic, reference, terms, ..output }
             };
             let outputs = (0..MAX_WITHDRAWAL_OUTPUTS).map(draw_output).collect();
             self.client.sign_action(chain, 0, u64::MAX, Action::Withdraw { outputs })
@@ -182,6 +186,7 @@ impl Generator {
             amount: self.draw_amount(),
             claim_mode: if self.draw_one_in(3) { ClaimMode::Manual } else { ClaimMode::Automatic },
             reference: None,
+            terms: self.draw_terms(),
         };
         Output { reference: derive_reference(output.amount), ..output }
     }

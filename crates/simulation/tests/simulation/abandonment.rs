@@ -17,7 +17,7 @@ use buttonwood_node::NodeContext;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Amount, Attestation, CheckerId, ClaimBundle, ClaimMode, GroupId, Height, NodeId,
-    Output, SignedHeader, SignedOperation, Witness, verify_witness,
+    Output, OutputTerms, SignedHeader, SignedOperation, Witness, verify_witness,
 };
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::{
@@ -76,6 +76,7 @@ fn commit_withdrawal(cluster: &mut Cluster, wallet_index: usize, amount: u128) -
             amount: Amount(amount),
             claim_mode: ClaimMode::Automatic,
             reference: None,
+            terms: OutputTerms::Final,
         };
         let action = Action::Withdraw { outputs: vec![output] };
         client.sign_action(DESTINATION, wallet_index, u64::MAX, action)

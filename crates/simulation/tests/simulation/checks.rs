@@ -8,8 +8,9 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::statement::{GetStatement, StatementProgress};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Amount, CertifiedEpoch, Height, NodeId, OutflowLimit, RecordGuard, RecordKey, RecordRunId,
-    RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion, SignedOperation,
+    Amount, CertifiedEpoch, ClaimReturn, Height, NodeId, OutflowLimit, PaymentTerms, RecordGuard,
+    RecordKey, RecordRunId, RegistryChange, RegistryEntry, RegistryUpdate, RegistryVersion,
+    ReturnReason, SignedOperation,
 };
 use buttonwood_simulation::checks::{list_invariants, list_violations};
 use buttonwood_simulation::{
@@ -108,6 +109,21 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
         "one credit a position" => {
             let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
             epoch.record.witness.input.claims.extend_from_within(..1);
+        }
+        "each exit is credited or returned at most once" => {
+            let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
+            let input = &mut epoch.record.witness.input;
+            let claim_index = epoch.certificate.header.claim_count;
+            input.claims.extend_from_within(..1);
+            input.extension.returns =
+                vec![ClaimReturn { claim_index, reason: ReturnReason::Expired }];
+        }
+        "returns and credits follow the wallet rules" => {
+            let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
+            let input = &mut epoch.record.witness.input;
+            input.claims[0].sources[0].exits[0].payment.terms = PaymentTerms::Returnable;
+            let reason = ReturnReason::BlockedRecipient;
+            input.extension.returns = vec![ClaimReturn { claim_index: 0, reason }];
         }
         "acknowledged claims stay claimed" => {
             let find_claim =

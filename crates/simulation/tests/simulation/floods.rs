@@ -8,7 +8,7 @@ use buttonwood_messages::chain::{
     ReadTransfers, SubmitClaim, SubmitOperations,
 };
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output,
+    Action, Amount, ChainId, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output, OutputTerms,
     SignedOperation, TransferKind,
 };
 use buttonwood_runtime::HostLoad;
@@ -111,6 +111,7 @@ fn sign_overdraft(client: &Client) -> SignedOperation {
         amount: Amount(1 << 100),
         claim_mode: ClaimMode::Manual,
         reference: None,
+        terms: OutputTerms::Final,
     };
     client.sign_action(SOURCE, 1, u64::MAX, Action::Withdraw { outputs: vec![output] })
 }

@@ -18,6 +18,7 @@ mod pipeline;
 mod placement;
 mod refusals;
 mod restores;
+mod returns;
 mod rotation;
 mod searches;
 mod seeds;

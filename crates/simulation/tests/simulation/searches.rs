@@ -1,7 +1,7 @@
 //! A source's search for the destinations of a wallet's incoming transfers.
 
 use buttonwood_messages::listing::SearchExitDestinations;
-use buttonwood_protocol::{Action, Address, Amount, ClaimMode, Output};
+use buttonwood_protocol::{Action, Address, Amount, ClaimMode, Output, OutputTerms};
 use buttonwood_simulation::{Cluster, Configuration, get_token};
 
 use crate::support::*;
@@ -24,6 +24,7 @@ fn a_search_pages_past_a_flood_of_colliding_exits() {
                 amount: Amount(1),
                 claim_mode,
                 reference: None,
+                terms: OutputTerms::Final,
             };
             let action = Action::Withdraw { outputs: vec![output; count] };
             let signed = client.sign_action(SOURCE, 0, u64::MAX, action);

@@ -8,8 +8,8 @@ use buttonwood_messages::listing::{
     EntryKind, GetPolicyHolds, ListCertificates, ListExitPositions, ListHistory, Order,
 };
 use buttonwood_protocol::{
-    Action, Amount, ClaimMode, GroupId, Height, NodeId, Output, RegistryChange, RegistryVersion,
-    SignedOperation, TokenId, TokenListing, TokenOperation, TransferId,
+    Action, Amount, ClaimMode, GroupId, Height, NodeId, Output, OutputTerms, RegistryChange,
+    RegistryVersion, SignedOperation, TokenId, TokenListing, TokenOperation, TransferId,
 };
 use buttonwood_simulation::{Cluster, Configuration, Target};
 use buttonwood_transport::testing::list_replicas;
@@ -123,6 +123,7 @@ fn a_destination_accepts_a_token_as_soon_as_the_registry_lists_it() {
                 amount,
                 claim_mode,
                 reference: None,
+                terms: OutputTerms::Final,
             };
             let actions = [
                 Action::Issue { recipient, operation },

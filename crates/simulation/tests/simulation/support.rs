@@ -6,7 +6,8 @@ use buttonwood_messages::chain::{GetReplicaStatus, ReplicaStatus};
 use buttonwood_messages::recovery::GetRecoveryStatus;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, SignedOperation,
+    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, OutputTerms,
+    SignedOperation,
 };
 use buttonwood_runtime::simulation::{Failure, SimulatedDisk};
 use buttonwood_simulation::checks::check_outcome;
@@ -32,6 +33,7 @@ pub fn sign_withdrawal(
         amount: Amount(1),
         claim_mode,
         reference: None,
+        terms: OutputTerms::Final,
     };
     client.sign_action(
         SOURCE,

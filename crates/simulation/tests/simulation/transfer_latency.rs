@@ -8,8 +8,8 @@ use std::time::Duration;
 use buttonwood_chain::ChainSettings;
 use buttonwood_messages::chain::ReadTransfers;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, REPLICA_COUNT,
-    TransferKind,
+    Action, Amount, ChainId, ClaimMode, GroupId, Height, NodeId, Output, OutputTerms,
+    REPLICA_COUNT, TransferKind,
 };
 use buttonwood_simulation::{Client, Cluster, Command, Configuration, Task, get_token};
 use futures::future::select_all;
@@ -55,6 +55,7 @@ async fn measure_max_latency_ms(client: Client, duration: Duration) -> u128 {
                 amount: Amount(1),
                 claim_mode: ClaimMode::Automatic,
                 reference: None,
+                terms: OutputTerms::Final,
             }];
             let signed = client.sign_action(source, 0, u64::MAX, Action::Withdraw { outputs });
             send_times.lock().unwrap().insert(signed.operation.transfer_id, Instant::now());

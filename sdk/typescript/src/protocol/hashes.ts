@@ -40,6 +40,7 @@ export const Domain = {
   ledgerOperation: 0x21,
   authorization: 0x22,
   ledgerAuthorizations: 0x23,
+  returnedClaim: 0x28,
   extendedAuthorization: 0x2b,
   answer: 0x2d,
   tlsCertificate: 0x30,
@@ -68,6 +69,10 @@ export function hashLeaf(domain: Domain, ...parts: Uint8Array[]): Uint8Array {
 
 export function hashExit(exit: Exit): Uint8Array {
   return hashLeaf(Domain.exit, exitCoder.encode(exit));
+}
+
+export function hashReturnedClaim(exit: Exit, reason: number): Uint8Array {
+  return hashLeaf(Domain.returnedClaim, exitCoder.encode(exit), Uint8Array.of(reason));
 }
 
 export function hashHeader(header: EpochHeader): Uint8Array {

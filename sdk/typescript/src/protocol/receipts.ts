@@ -3,6 +3,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { struct, U32LE, U64LE } from "micro-packed";
 import { checkProof } from "../error.js";
+import type { ReturnReason } from "../proto.js";
 import {
   computeAddress,
   computeCommittedSignature,
@@ -11,6 +12,7 @@ import {
   hashExit,
   hashLeaf,
   hashParts,
+  hashReturnedClaim,
 } from "./hashes.js";
 import { computeRoot, computeRootFromProof } from "./merkle.js";
 import type { Registry } from "./registry.js";
@@ -23,6 +25,8 @@ import {
   operationReceiptBodyCoder,
   type Payment,
   paymentCoder,
+  type ReturnedClaim,
+  returnReceiptBodyCoder,
   type SignedOperation,
 } from "./schema.js";
 import { createListCoder, decodeValue, signatureCoder } from "./values.js";
@@ -46,12 +50,19 @@ export interface ClaimReceipt {
   exit: Exit;
 }
 
+/** Proves that the destination has returned an exit to its sender, and so will never credit it. */
+export interface ReturnReceipt extends ClaimReceipt {
+  reason: ReturnReason;
+}
+
 export type TransferKind = "exits" | "credits";
 
 /** All exits, or all credits, of one certified epoch. */
 export interface EpochTransfers {
   certificate: Certificate;
   transfers: Exit[];
+  /** Beside credits, the exits that the epoch has returned. They pay nobody on this chain. */
+  returnedClaims: ReturnedClaim[];
 }
 
 const authorizationsCoder = createListCoder(
@@ -106,7 +117,13 @@ function isReceiptFor(receipt: OperationReceipt, { signer, operation }: SignedOp
     const exit = receipt.exits[index];
     if (exit?.destination !== output.destination) return false;
     if (exit.payment.reference !== output.reference) return false;
-    const expected = { ...output, sender, transferId };
+    if (exit.payment.returnOf || !exit.payment.returnable !== !output.returnable) return false;
+    const deadlineMs =
+      output.lifetimeSeconds === undefined
+        ? undefined
+        : receipt.certificate.header.timestampMs + BigInt(output.lifetimeSeconds) * 1000n;
+    if (exit.payment.deadlineMs !== deadlineMs) return false;
+    const expected = { ...output, sender, transferId, deadlineMs, returnOf: undefined };
     // Text that differs, such as in case, can still have the same encoding.
     return (
       Object.entries(exit.payment).every(
@@ -156,17 +173,58 @@ export function verifyCreditOfExit(
   return credit;
 }
 
+/** Throws `VERIFICATION_FAILED` unless `encoded` proves that its exit's destination has returned it. */
+export function verifyReturnReceipt(registry: Registry, encoded: Uint8Array): ReturnReceipt {
+  const { certificate, body } = registry.verifyReceiptCertificate(encoded);
+  const { exit, reason, claimIndex, proof } = decodeValue(returnReceiptBodyCoder, body);
+  const { header } = certificate;
+  const leaf = { index: BigInt(claimIndex), hash: hashReturnedClaim(exit, reason) };
+  checkRoot(computeRootFromProof(BigInt(header.claimCount), [leaf], proof), header, "claimRoot");
+  checkProof(
+    exit.payment.returnable === true && header.chain === exit.destination,
+    "the returned exit is not returnable, or is for another chain",
+  );
+  return { encoded, certificate, exit, reason };
+}
+
+/** Throws `VERIFICATION_FAILED` unless `encoded` proves the return of exactly `exit`. */
+export function verifyReturnOfExit(registry: Registry, encoded: Uint8Array, exit: Exit) {
+  const receipt = verifyReturnReceipt(registry, encoded);
+  checkProof(equalBytes(hashExit(receipt.exit), hashExit(exit)), "the return is of another exit");
+  return receipt;
+}
+
+function listLeaves(transfers: Exit[], returnedClaims: ReturnedClaim[]): Uint8Array[] {
+  const leaves: Uint8Array[] = [];
+  let rank = 0;
+  const appendReturnedLeaves = () => {
+    let next = returnedClaims[rank];
+    while (next?.claimIndex === leaves.length) {
+      leaves.push(hashReturnedClaim(next.exit, next.reason));
+      next = returnedClaims[++rank];
+    }
+  };
+  for (const exit of transfers) {
+    appendReturnedLeaves();
+    leaves.push(hashExit(exit));
+  }
+  appendReturnedLeaves();
+  checkProof(rank === returnedClaims.length, "the indexes of the returned claims do not ascend");
+  return leaves;
+}
+
 /** Checks that the encoded transfers are the complete list of their `kind` in a certified epoch. */
 export function verifyEpochTransfers(
   registry: Registry,
   kind: TransferKind,
   encoded: Uint8Array,
 ): EpochTransfers {
-  const { certificate, transfers } = decodeValue(epochTransfersCoder, encoded);
+  const { certificate, transfers, trailer } = decodeValue(epochTransfersCoder, encoded);
+  const { returnedClaims } = trailer;
   registry.verifyCertificate(certificate);
   const field = kind === "exits" ? "epochExitRoot" : "claimRoot";
-  checkRoot(computeRoot(transfers.map(hashExit)), certificate.header, field);
-  return { certificate, transfers };
+  checkRoot(computeRoot(listLeaves(transfers, returnedClaims)), certificate.header, field);
+  return { certificate, transfers, returnedClaims };
 }
 
 function computeLedgerHash(operations: SignedOperation[]): Uint8Array {

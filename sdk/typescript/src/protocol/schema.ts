@@ -1,7 +1,13 @@
 // The canonical encodings of docs/protocol.md, and the types that they decode to.
 
-import { bool, bytes, optional, string, U8, U16LE, U32LE, U64LE, U128LE } from "micro-packed";
-import { appendFlaggedFields, type OptionalReference, referenceCoder } from "./reference.js";
+import { bool, bytes, optional, string, U8, U16LE, U32LE, U64LE, U128LE, wrap } from "micro-packed";
+import {
+  appendOutputFields,
+  appendPaymentFields,
+  type OptionalReference,
+  referenceCoder,
+  returnReasonCoder,
+} from "./payment-flags.js";
 import {
   addressCoder,
   amountCoder,
@@ -22,7 +28,7 @@ import {
 
 // Exits, headers and checkpoints
 
-export const paymentCoder = appendFlaggedFields(
+export const paymentCoder = appendPaymentFields(
   struct({
     sender: addressCoder,
     recipient: addressCoder,
@@ -163,7 +169,7 @@ export type RegistryEntry = Decoded<typeof registryEntryCoder>;
 
 // Wallet ledger
 
-const outputCoder = appendFlaggedFields(
+const outputCoder = appendOutputFields(
   struct({
     destination: U32LE,
     recipient: addressCoder,
@@ -186,6 +192,20 @@ export type WalletRecord = Decoded<typeof walletRecordCoder>;
 export const recordGuardCoder = struct({ key: recordKeyCoder, runId: runIdCoder });
 export type RecordGuard = Decoded<typeof recordGuardCoder>;
 
+export const WALLET_STATES = ["unopened", "open", "blocked"] as const;
+export type WalletState = (typeof WALLET_STATES)[number];
+
+function checkWalletState(state: WalletState | undefined): WalletState {
+  if (state && WALLET_STATES.includes(state)) return state;
+  throw new Error(`state is not one of ${WALLET_STATES.join(", ")}`);
+}
+
+const walletStateCoder = mapCoder(
+  U8,
+  (index) => checkWalletState(WALLET_STATES[index]),
+  (state) => WALLET_STATES.indexOf(checkWalletState(state)),
+);
+
 const transferFields = { recipient: addressCoder, token: tokenCoder, amount: amountCoder };
 const actionVariantCoder = createEnumCoder({
   withdraw: struct({ outputs: createListCoder(outputCoder) }),
@@ -203,6 +223,8 @@ const actionVariantCoder = createEnumCoder({
     ),
   }),
   setTokenAuthority: struct({ authority: addressCoder }),
+  setWallet: struct({ wallet: addressCoder, state: walletStateCoder }),
+  requireOpenWallets: struct({ isRequired: bool }),
 });
 type ActionVariant = Decoded<typeof actionVariantCoder>;
 export type Action =
@@ -288,10 +310,37 @@ export const claimReceiptBodyCoder = struct({
   proof: proofCoder,
 });
 
+export const returnReceiptBodyCoder = struct({
+  exit: exitCoder,
+  reason: returnReasonCoder,
+  claimIndex: U32LE,
+  proof: proofCoder,
+});
+
+const claimReturnFields = { claimIndex: U32LE, reason: returnReasonCoder };
+const returnedClaimsCoder = createListCoder(struct({ ...claimReturnFields, exit: exitCoder }));
+export type ReturnedClaim = Decoded<typeof returnedClaimsCoder>[number];
+
+/** The bit of an encoded `witnessBytes` that announces a nonempty list of returned claims after it. */
+const RETURNED_CLAIMS_BIT = 2 ** 31;
+
 export const epochTransfersCoder = struct({
   certificate: certificateCoder,
   transfers: createListCoder(exitCoder),
-  witnessBytes: U32LE,
+  trailer: wrap<{ witnessBytes: number; returnedClaims: ReturnedClaim[] }>({
+    encodeStream(writer, { witnessBytes, returnedClaims }) {
+      const hasReturns = returnedClaims.length > 0;
+      U32LE.encodeStream(writer, witnessBytes + (hasReturns ? RETURNED_CLAIMS_BIT : 0));
+      if (hasReturns) returnedClaimsCoder.encodeStream(writer, returnedClaims);
+    },
+    decodeStream(reader) {
+      const size = U32LE.decodeStream(reader);
+      if (size < RETURNED_CLAIMS_BIT) return { witnessBytes: size, returnedClaims: [] };
+      const returnedClaims = returnedClaimsCoder.decodeStream(reader);
+      if (returnedClaims.length === 0) throw new Error("the list of returned claims is empty");
+      return { witnessBytes: size - RETURNED_CLAIMS_BIT, returnedClaims };
+    },
+  }),
 });
 
 const prunedMapCoder = createListCoder(
@@ -313,6 +362,7 @@ const sourceClaimsCoder = struct({
 const epochExtensionCoder = struct({
   outflowLimits: createListCoder(struct({ token: tokenCoder, limit: outflowLimitCoder })),
   newAuthority: optional(bool, addressCoder),
+  returns: createListCoder(struct(claimReturnFields)),
 });
 
 const witnessFields = {

@@ -2,7 +2,8 @@
 
 use buttonwood_client::{ErrorCode, Stage};
 use buttonwood_protocol::{
-    Address, Amount, ChainId, ClaimMode, Exit, Height, Payment, Position, TokenId, TransferId,
+    Address, Amount, ChainId, ClaimMode, Exit, Height, Payment, PaymentTerms, Position, TokenId,
+    TransferId,
 };
 
 use super::*;
@@ -49,6 +50,7 @@ fn build_unmatched_exit(amount: u128) -> ObservedExit {
         transfer_id: TransferId([3; 16]),
         claim_mode: ClaimMode::Automatic,
         reference: None,
+        terms: PaymentTerms::Final,
     };
     let (position, range_start) = (Position(7), Position(2));
     let exit = Exit { source: SOURCE, position, range_start, destination: DESTINATION, payment };
@@ -239,6 +241,7 @@ mod coverage;
 mod finality;
 mod liveness;
 mod machines;
+mod returns;
 mod safety;
 mod small_clients;
 

@@ -12,7 +12,7 @@ use buttonwood_client::{
 };
 use buttonwood_protocol::{
     ChainId, CheckpointCache, ClaimBundle, ClaimReceipt, Exit, Height, OperationReceipt, Payment,
-    Position, Registry,
+    PaymentTerms, Position, Registry,
 };
 use buttonwood_runtime::Backoff;
 use connectrpc::ConnectError;
@@ -328,8 +328,16 @@ impl<'a> Caller<'a> {
         let (position, claim_mode) = require_field("position", entry.exit)?;
         check_match(matches!(entry.kind, EntryKind::Sent | EntryKind::Received))?;
         let HistoryEntry { transfer_id, reference, .. } = entry;
-        let payment =
-            Payment { sender, recipient, token, amount, transfer_id, claim_mode, reference };
+        let payment = Payment {
+            sender,
+            recipient,
+            token,
+            amount,
+            transfer_id,
+            claim_mode,
+            reference,
+            terms: PaymentTerms::Final,
+        };
         let exit = Exit { source, position, range_start: Position(0), destination, payment };
         let transfer = match self.recording.get_table().match_exit(&exit) {
             ObservedExit::Matched { transfer, .. } => Some(transfer),

@@ -4,17 +4,17 @@ use std::io::{Read, repeat};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{PrunedMap, PrunedNode};
-use buttonwood_protocol::limits::MAX_REFERENCE_BYTES;
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Checkpoint, ClaimMode, ClaimedExit, EpochHeader, ExitSummary,
     Hash, Operation, Output, Payment, PaymentFlags, PrunedState, RecordGuard, Reference,
-    RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, TokenId, TokenOperation,
-    TransferId, WalletKey, decode, encode,
+    RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Terms, TokenId,
+    TokenOperation, TransferId, WalletKey, decode, encode,
 };
 use foldhash::HashMap;
 
 use super::bit_coder::{BitCoder, BitDecoder, BitEncoder, Dictionary};
 use super::{CompactClaims, CompactEpoch, CompactInclusion, EpochBlock};
+use crate::rows::decode_extension;
 
 /// A transfer id that starts with a time this close to its epoch's is coded relative to that.
 const MAX_ID_TIME_DISTANCE_MS: u64 = 1 << 28;
@@ -295,12 +295,20 @@ impl<C: BitCoder> BlockCoder<C> {
             coder.bits.code_difference(&mut range_start.0, next_position)?;
             coder.bits.code_difference(&mut position.0, range_start.0.max(first_position.0))?;
             next_position = position.next().0;
-            let Payment { sender, recipient, token, amount, transfer_id, claim_mode, reference } =
-                payment;
+            let Payment {
+                sender,
+                recipient,
+                token,
+                amount,
+                transfer_id,
+                claim_mode,
+                reference,
+                terms,
+            } = payment;
             coder.bits.code_symbol(Dictionary::Addresses, &mut sender.0)?;
             coder.code_credit(recipient, token, amount)?;
             coder.code_transfer_id(transfer_id)?;
-            coder.code_flagged_fields(claim_mode, reference)
+            coder.code_flagged_fields(claim_mode, (terms, reference))
         })?;
         self.last.sources.insert(*chain, (height.0, next_position));
         self.code_hashes(exit_proof)
@@ -334,11 +342,11 @@ impl<C: BitCoder> BlockCoder<C> {
         }
         match action {
             Action::Withdraw { outputs } => self.code_list(outputs, |coder, output| {
-                let Output { destination, recipient, token, amount, claim_mode, reference } =
+                let Output { destination, recipient, token, amount, claim_mode, reference, terms } =
                     output;
                 coder.bits.code_number(&mut destination.0)?;
                 coder.code_credit(recipient, token, amount)?;
-                coder.code_flagged_fields(claim_mode, reference)
+                coder.code_flagged_fields(claim_mode, (terms, reference))
             }),
             Action::Transfer { recipient, token, amount } => {
                 self.code_credit(recipient, token, amount)
@@ -354,12 +362,16 @@ impl<C: BitCoder> BlockCoder<C> {
     /// Codes the length and the bytes of the encoding of `value`.
     fn code_verbatim<T: BorshSerialize + BorshDeserialize>(&mut self, value: &mut T) -> Option<()> {
         let mut bytes = encode(value);
+        self.code_bytes(&mut bytes)?;
+        *value = decode(&bytes).ok()?;
+        Some(())
+    }
+
+    fn code_bytes(&mut self, bytes: &mut Vec<u8>) -> Option<()> {
         let mut length = u16::try_from(bytes.len()).ok()?;
         self.bits.code_number(&mut length)?;
         bytes.resize(length.into(), 0);
-        self.bits.code_literal(&mut bytes)?;
-        *value = decode(&bytes).ok()?;
-        Some(())
+        self.bits.code_literal(bytes)
     }
 
     fn code_token_operation(&mut self, operation: &mut TokenOperation) -> Option<()> {
@@ -386,29 +398,22 @@ impl<C: BitCoder> BlockCoder<C> {
         self.bits.code_number(&mut amount.0)
     }
 
-    fn code_flagged_fields(
+    fn code_flagged_fields<T: Terms>(
         &mut self,
         claim_mode: &mut ClaimMode,
-        reference: &mut Option<Reference>,
+        (terms, reference): (&mut T, &mut Option<Reference>),
     ) -> Option<()> {
-        let mut flags = PaymentFlags::new(*claim_mode, reference.is_some());
+        let mut flags = PaymentFlags::new(*claim_mode, (*terms, reference.as_ref()));
         self.bits.code_number(&mut flags.0)?;
         *claim_mode = flags.get_claim_mode();
-        if flags.has_reference() {
-            *reference = Some(self.code_reference(*reference)?);
+        if flags.is_plain() {
+            return Some(());
         }
-        flags.is_supported().then_some(())
-    }
-
-    /// Returns the coded reference. A decoder ignores `reference`.
-    fn code_reference(&mut self, reference: Option<Reference>) -> Option<Reference> {
-        let text = reference.as_ref().map_or(&[][..], Reference::as_bytes);
-        let (mut length, mut bytes) = (text.len() as u8, [0; MAX_REFERENCE_BYTES]);
-        bytes[..text.len()].copy_from_slice(text);
-        self.bits.code_number(&mut length)?;
-        let text = bytes.get_mut(..length.into())?;
-        self.bits.code_literal(text)?;
-        Reference::from_bytes(text).ok()
+        let mut bytes = Vec::new();
+        terms.write_fields(reference.as_ref(), &mut bytes).ok()?;
+        self.code_bytes(&mut bytes)?;
+        (*terms, *reference) = decode_extension(flags, &bytes)?;
+        Some(())
     }
 
     fn code_transfer_id(&mut self, id: &mut TransferId) -> Option<()> {

@@ -59,7 +59,7 @@ impl Pipeline {
         let header = certification.get_certified_header();
         let inherited = certification.list_uncertified_after(header.height);
         let epochs = VecDeque::from_iter(inherited.map(|epoch| PendingEpoch {
-            exit_count: epoch.get_header().exit_count.into(),
+            exit_count: (epoch.executed.exits.len() - epoch.executed.returns.len()) as u64,
             ..PendingEpoch::default()
         }));
         Self {

@@ -1,11 +1,11 @@
 //! Decides which exits of a verified bundle the draft credits: those that are unspent, accepted by
-//! the policy and within their source's budget.
+//! the policy and within their source's budget. It returns the returnable ones that it does not accept.
 
-use buttonwood_delivery::compute_bundle_credit;
+use buttonwood_delivery::{PostponedExits, compute_bundle_credit};
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    ChainId, ClaimPolicy, ClaimedExit, Gap, Height, Payment, Registry, VerifiedClaims,
+    ChainId, ClaimPolicy, ClaimedExit, Gap, Height, Payment, Registry, ReturnReason, VerifiedClaims,
 };
 
 use super::Execution;
@@ -18,7 +18,9 @@ pub fn find_policy_hold(
     source: ChainId,
     payment: &Payment,
 ) -> Option<PolicyHold> {
-    if policy.blocked_sources.contains(&source) {
+    if payment.terms.is_return() {
+        None
+    } else if policy.blocked_sources.contains(&source) {
         Some(PolicyHold::BlockedSource(source))
     } else if !policy.accepts_token(payment.token, registry.get_listed_tokens()) {
         Some(PolicyHold::UnacceptedToken(payment.token))
@@ -30,9 +32,23 @@ pub fn find_policy_hold(
 #[derive(PartialEq)]
 enum Selection {
     Credit,
+    Return(ReturnReason),
     /// In the epoch at this height, or with height 0 in an applied one.
     Spent(Height),
     Refused(ApiError),
+    /// Its source sends it again within the budget of returns.
+    Postponed(ApiError),
+}
+
+impl Selection {
+    fn is_claimed(&self) -> bool {
+        matches!(self, Self::Credit | Self::Return(_))
+    }
+}
+
+/// A chain's own exits bound the returns to it, so they take nothing from their source's budget.
+fn is_charged(exit: &ClaimedExit, selection: &Selection) -> bool {
+    *selection == Selection::Credit && !exit.payment.terms.is_return()
 }
 
 /// Each run is one update of the nullifier set. Crediting only a prefix of the exits adds none.
@@ -53,38 +69,54 @@ impl Execution<'_> {
         let source = job.bundle.source.chain;
         // A full draft ends the task, and with it the holdings that this has reserved.
         let mut selections = self.select_exits(&job);
-        let run_count = count_credited_runs(&job.bundle.exits, &selections);
-        if !self.executor.draft.has_room_for_bundle(&job.bundle, run_count) {
+        let items = || job.bundle.exits.iter().zip(&selections);
+        let claimed_count = selections.iter().filter(|it| it.is_claimed()).count();
+        let unspent_count = items().filter(|(exit, it)| is_charged(exit, it)).count();
+        // The two budgets do not keep a common prefix, so they can split any run.
+        let run_count = match claimed_count == unspent_count {
+            true => count_credited_runs(&job.bundle.exits, &selections),
+            false => claimed_count,
+        };
+        let return_count =
+            selections.iter().filter(|it| matches!(it, Selection::Return(_))).count();
+        if !self.executor.draft.has_room_for_bundle(&job.bundle, run_count, return_count) {
             return Some(job);
         }
-        let unspent_count =
-            selections.iter().filter(|selection| **selection == Selection::Credit).count();
-        let (ClaimJob { bundle, origin }, credited_count) = self.executor.budgets.charge_job(
+        let (ClaimJob { bundle, origin }, charged_count) = self.executor.budgets.charge_job(
             job,
             unspent_count,
             self.executor.draft.content.timestamp_ms,
             &self.rules.registry,
             self.now,
         )?;
-        for selection in selections
-            .iter_mut()
-            .filter(|selection| **selection == Selection::Credit)
-            .skip(credited_count)
-        {
+        let items = bundle.exits.iter().zip(&mut selections);
+        for (_, selection) in items.filter(|(exit, it)| is_charged(exit, it)).skip(charged_count) {
             let message = format!("the budget for claims from chain {source} is used up for now");
             *selection = Selection::Refused(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        let mut postponed = PostponedExits::default();
+        let mut credited_count = claimed_count - (unspent_count - charged_count);
+        if claimed_count < selections.len() || return_count > 0 {
+            credited_count -=
+                self.add_returns(&bundle, &mut selections, return_count, &mut postponed);
         }
 
         let credit = compute_bundle_credit(bundle.exits.len());
         let certified_at_ms = bundle.inclusion.get_checkpoint().time_ms;
-        let mut is_credited = selections.iter().map(|selection| *selection == Selection::Credit);
-        if let Some(bundle) = bundle.retain_exits(|_| is_credited.next() == Some(true)) {
+        let mut is_claimed = selections.iter().map(Selection::is_claimed);
+        if let Some(bundle) = bundle.retain_exits(|_| is_claimed.next() == Some(true)) {
             let keys = bundle.exits.iter().map(|exit| (exit.payment.recipient, exit.payment.token));
             self.executor.ledger.cache.warm_entries(keys);
+            let claims = bundle.exits.iter().zip(selections.iter().filter(|it| it.is_claimed()));
+            let credits =
+                claims.filter(|(_, it)| **it == Selection::Credit).map(|it| &it.0.payment);
             let mut ledger = self.open_ledger();
-            bundle.exits.iter().for_each(|exit| ledger.apply_credit(&exit.payment));
+            credits.clone().for_each(|payment| ledger.apply_credit(payment));
             drop(ledger);
-            bundle.exits.iter().for_each(|exit| self.executor.outflows.add_credit(&exit.payment));
+            for payment in credits {
+                self.executor.outflows.add_credit(payment);
+                self.executor.draft.push_credit(payment);
+            }
             self.executor.draft.push_bundle(bundle);
             if let ClaimOrigin::Client(_) = origin {
                 self.record_execution_time();
@@ -93,18 +125,53 @@ impl Execution<'_> {
         let (draft_height, mut required_height) = (self.executor.draft.content.height, Height(0));
         let results = Vec::from_iter(selections.into_iter().map(|selection| {
             required_height = match selection {
-                Selection::Credit => draft_height,
+                Selection::Credit | Selection::Return(_) => draft_height,
                 Selection::Spent(height) => required_height.max(height),
-                Selection::Refused(error) => return Err(error),
+                Selection::Refused(error) | Selection::Postponed(error) => return Err(error),
             };
             Ok(())
         }));
         if required_height == draft_height && matches!(origin, ClaimOrigin::Relayer { .. }) {
             self.executor.draft.hold_credit(source, credit, certified_at_ms);
         }
-        let decisions = ClaimDecisions { results, credited_count, draft_height };
+        let decisions = ClaimDecisions { results, credited_count, postponed, draft_height };
         self.add_reply(required_height, PendingReply::Claims(origin, Ok(decisions)));
         None
+    }
+
+    /// Adds to the draft as many of the `return_count` selected returns as the budget allows, and returns
+    /// how many it has postponed instead. `postponed` gets every postponed exit.
+    fn add_returns(
+        &mut self,
+        bundle: &VerifiedClaims,
+        selections: &mut [Selection],
+        return_count: usize,
+        postponed: &mut PostponedExits,
+    ) -> usize {
+        let (source, executor) = (bundle.source.chain, &mut *self.executor);
+        let allowed_count = match return_count {
+            0 => 0,
+            _ => executor.return_budget.take_returns(source, return_count, self.now),
+        };
+        let mut added_count = 0;
+        for (exit, selection) in bundle.exits.iter().zip(selections) {
+            match *selection {
+                Selection::Return(reason) if added_count < allowed_count => {
+                    executor.draft.push_return(source, exit, reason);
+                    added_count += 1;
+                }
+                Selection::Return(_) => {
+                    let message =
+                        format!("the budget for returns to chain {source} is used up for now");
+                    *selection =
+                        Selection::Postponed(ApiError::new(ErrorCode::Overloaded, message));
+                    postponed.add_exit(exit);
+                }
+                Selection::Postponed(_) => postponed.add_exit(exit),
+                _ => {}
+            }
+        }
+        return_count - allowed_count
     }
 
     fn select_exits(&mut self, job: &ClaimJob<VerifiedClaims>) -> Vec<Selection> {
@@ -130,12 +197,19 @@ impl Execution<'_> {
             {
                 return Selection::Spent(overlay.height);
             }
-            match find_policy_hold(&rules.policy.policy, &rules.registry, source, &exit.payment) {
-                None => {}
-                Some(PolicyHold::BelowMinimum(_)) if is_manual => {}
-                Some(hold) => {
-                    return Selection::Refused(ApiError::new(ErrorCode::RefusedByPolicy, hold));
+            let mut hold =
+                find_policy_hold(&rules.policy.policy, &rules.registry, source, &exit.payment);
+            hold.take_if(|hold| is_manual && matches!(hold, PolicyHold::BelowMinimum(_)));
+            if exit.payment.terms.is_returnable()
+                && (is_manual || !matches!(hold, Some(PolicyHold::BlockedSource(_))))
+            {
+                match self.find_return_reason(&exit.payment, hold) {
+                    Ok(None) => {}
+                    Ok(Some(reason)) => return Selection::Return(reason),
+                    Err(error) => return Selection::Postponed(error),
                 }
+            } else if let Some(hold) = hold {
+                return Selection::Refused(ApiError::new(ErrorCode::RefusedByPolicy, hold));
             }
             let reserved = self.reserve_holding(exit.payment.token, exit.payment.amount);
             reserved.map_or_else(Selection::Refused, |()| Selection::Credit)

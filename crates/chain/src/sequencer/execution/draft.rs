@@ -8,8 +8,9 @@ use buttonwood_protocol::limits::{
     MAX_MAP_UPDATE_BYTES, MAX_OUTFLOW_LIMITS, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
-    Action, Amount, ChainId, Checkpoint, EpochExtension, Hash, Height, Operation, OperationHashes,
-    RegistryVersion, SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
+    Action, Amount, ChainId, Checkpoint, ClaimedExit, EpochExtension, Hash, Height, Operation,
+    OperationHashes, Payment, PaymentTerms, RegistryVersion, ReturnDecisions, ReturnReason,
+    SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tokio::time::Instant;
@@ -42,6 +43,9 @@ const OUTPUT_BYTES: usize = 150;
 pub const REFUSAL_BYTES: usize = 45;
 const BUNDLE_BYTES: usize = 320;
 const CLAIM_BYTES: usize = 97;
+const RETURN_BYTES: usize = 5;
+/// The terms of an exit, which count as that many bytes of its reference.
+const TERMS_BYTES: usize = 16;
 /// The header, the frontier and the lengths of a witness.
 const FIXED_WITNESS_BYTES: usize = 4_096;
 
@@ -49,7 +53,7 @@ const _: () = {
     assert!(MAX_EPOCH_BYTES / OUTPUT_BYTES <= MAX_EPOCH_EXITS);
     assert!(MAX_EPOCH_BYTES / CLAIM_BYTES <= MAX_EPOCH_CLAIMS);
     let limit_updates = MAX_OUTFLOW_LIMITS * MAP_UPDATES_PER_OUTFLOW_LIMIT;
-    assert!(2 * MAX_WITHDRAWAL_OUTPUTS + limit_updates <= MAX_MAP_UPDATES);
+    assert!(2 * MAX_WITHDRAWAL_OUTPUTS + limit_updates < MAX_MAP_UPDATES);
     let map_bytes = MAX_MAP_UPDATES * MAX_MAP_UPDATE_BYTES;
     // A key rotation can add a retirement proof for each checkpoint: a length and up to 64 hashes.
     let proof_bytes = MAX_EPOCH_CHECKPOINTS * (4 + 64 * size_of::<Hash>());
@@ -78,6 +82,9 @@ pub struct EpochContent {
     pub operation_hashes: Vec<OperationHashes>,
     pub bundles: Vec<VerifiedClaims>,
     pub extension: EpochExtension,
+    /// Of the claims in `bundles` that are not credited.
+    pub returns: ReturnDecisions,
+    /// Without the exits of `returns`, which take no quota.
     pub exit_count: u64,
     pub byte_count: usize,
     /// When the sequencer received the first of `operations`.
@@ -93,7 +100,7 @@ pub struct Draft {
     pub max_bytes: usize,
     /// Of the chain, whether or not the draft has their tokens.
     pub outflow_limit_count: usize,
-    /// The earliest `valid_until_ms` of the operations, which the timestamp may not pass.
+    /// The earliest `valid_until_ms` of the operations and deadline of the credits, which the timestamp may not pass.
     max_timestamp_ms: u64,
     destinations: HashSet<ChainId>,
     token_operation_count: usize,
@@ -145,6 +152,10 @@ impl Draft {
         self.content.registry_version = rules.registry.get_version();
     }
 
+    fn count_exits(&self) -> usize {
+        self.content.exit_count as usize + self.content.returns.len()
+    }
+
     fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
         let Overlay { claim_runs, inflows, .. } = &self.overlay;
         let map_updates = claim_runs.len()
@@ -153,7 +164,7 @@ impl Draft {
             + MAP_UPDATES_PER_OUTFLOW_LIMIT * self.outflow_limit_count;
         self.content.byte_count + byte_count <= self.max_bytes
             && map_updates + map_update_count <= MAX_MAP_UPDATES
-            && self.content.exit_count as usize + MAX_WITHDRAWAL_OUTPUTS <= MAX_EPOCH_TRANSFERS
+            && self.count_exits() + MAX_WITHDRAWAL_OUTPUTS <= MAX_EPOCH_TRANSFERS
             && self.checkpoints.len() < MAX_EPOCH_CHECKPOINTS
             && self.token_operation_count < MAX_EPOCH_TOKEN_OPERATIONS
     }
@@ -162,14 +173,19 @@ impl Draft {
     pub fn has_room_for_operation(&self, operation: Option<&Operation>) -> bool {
         let output_count = operation.map_or(0, |it| it.get_outputs().len());
         let reference_bytes =
-            self.sent_reference_bytes + operation.map_or(0, Operation::measure_references);
+            self.sent_reference_bytes + operation.map_or(0, measure_operation_fields);
         let byte_count = operation.map_or(OPERATION_BYTES, estimate_operation_bytes);
-        fits_subscription(self.content.exit_count as usize + output_count, reference_bytes)
+        fits_subscription(self.count_exits() + output_count, reference_bytes)
             && self.has_room(byte_count, (2 * output_count).max(1))
     }
 
-    /// The exits of `bundle` that are credited form `run_count` runs.
-    pub fn has_room_for_bundle(&self, bundle: &VerifiedClaims, run_count: usize) -> bool {
+    /// The exits of `bundle` that are claimed form at most `run_count` runs, and `return_count` are returned.
+    pub fn has_room_for_bundle(
+        &self,
+        bundle: &VerifiedClaims,
+        run_count: usize,
+        return_count: usize,
+    ) -> bool {
         let tokens = bundle.exits.iter().map(|exit| exit.payment.token);
         let new_token_count =
             tokens.filter(|token| !self.overlay.inflows.contains_key(token)).count();
@@ -180,7 +196,15 @@ impl Draft {
                 self.credit_count + bundle.exits.len(),
                 self.credited_reference_bytes + measure_bundle_references(bundle),
             )
-            && self.has_room(estimate_bundle_bytes(bundle), run_count + new_token_count)
+            && (return_count == 0
+                || fits_subscription(
+                    self.count_exits() + return_count,
+                    self.sent_reference_bytes + measure_bundle_references(bundle),
+                ))
+            && self.has_room(
+                estimate_bundle_bytes(bundle) + RETURN_BYTES * return_count,
+                run_count + new_token_count + return_count.min(1),
+            )
     }
 
     /// Adds an operation that the ledger has executed.
@@ -198,7 +222,7 @@ impl Draft {
         self.max_timestamp_ms = self.max_timestamp_ms.min(operation.valid_until_ms);
         content.exit_count += operation.get_outputs().len() as u64;
         content.byte_count += estimate_operation_bytes(operation);
-        self.sent_reference_bytes += operation.measure_references();
+        self.sent_reference_bytes += measure_operation_fields(operation);
         let index = content.operations.len() as u32;
         self.overlay.operation_indexes.insert(verified.get_key(), index);
         content.operation_hashes.push(verified.hashes);
@@ -216,11 +240,25 @@ impl Draft {
         self.status.is_window_exhausted |= *held_credit >= limit;
     }
 
-    /// Adds a bundle that the ledger has credited.
-    pub fn push_bundle(&mut self, bundle: VerifiedClaims) {
-        for exit in &bundle.exits {
-            self.overlay.add_inflow(exit.payment.token, exit.payment.amount);
+    /// Marks `exit`, which the next bundle has, as returned.
+    pub fn push_return(&mut self, source: ChainId, exit: &ClaimedExit, reason: ReturnReason) {
+        self.content.returns.insert((source, exit.position), reason);
+        self.content.byte_count += RETURN_BYTES;
+        self.sent_reference_bytes += measure_payment_fields(&exit.payment);
+        self.destinations.insert(source);
+    }
+
+    /// Records a payment of the next bundle that the ledger has credited.
+    #[inline]
+    pub fn push_credit(&mut self, payment: &Payment) {
+        self.overlay.add_inflow(payment.token, payment.amount);
+        if let Some(deadline_ms) = payment.terms.get_deadline_ms() {
+            self.max_timestamp_ms = self.max_timestamp_ms.min(deadline_ms);
         }
+    }
+
+    /// Adds a bundle of which each exit is credited or returned.
+    pub fn push_bundle(&mut self, bundle: VerifiedClaims) {
         for (first, last) in list_claim_runs(&bundle.exits) {
             self.overlay.claim_runs.insert((bundle.source.chain, last), first);
         }
@@ -241,12 +279,22 @@ fn fits_subscription(transfer_count: usize, reference_bytes: usize) -> bool {
 fn estimate_operation_bytes(operation: &Operation) -> usize {
     OPERATION_BYTES
         + OUTPUT_BYTES * operation.get_outputs().len()
-        + 2 * operation.measure_references()
+        + 2 * measure_operation_fields(operation)
         + operation.measure_records()
 }
 
+fn measure_payment_fields(payment: &Payment) -> usize {
+    let terms_bytes = if payment.terms == PaymentTerms::Final { 0 } else { TERMS_BYTES };
+    terms_bytes + measure_reference(payment.reference.as_ref())
+}
+
+fn measure_operation_fields(operation: &Operation) -> usize {
+    let returnable_outputs = operation.get_outputs().iter().filter(|it| it.terms.is_returnable());
+    operation.measure_optional_fields() + TERMS_BYTES * returnable_outputs.count()
+}
+
 fn measure_bundle_references(bundle: &VerifiedClaims) -> usize {
-    bundle.exits.iter().map(|exit| measure_reference(exit.payment.reference.as_ref())).sum()
+    bundle.exits.iter().map(|exit| measure_payment_fields(&exit.payment)).sum()
 }
 
 fn estimate_bundle_bytes(bundle: &VerifiedClaims) -> usize {

@@ -10,12 +10,14 @@ mod operations;
 mod overlay;
 mod quota_queue;
 mod refusal_table;
+mod returns;
 mod view;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_delivery::ReturnBudget;
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -64,6 +66,7 @@ pub struct Executor {
     refusals: RefusalTable,
     quota_queue: QuotaQueue,
     budgets: ClaimBudgets,
+    return_budget: ReturnBudget,
     budget_retry_at: Option<Instant>,
 }
 
@@ -148,6 +151,7 @@ impl Executor {
             .with_revived_records(list_revived_refusals(store, header.timestamp_ms)),
             quota_queue: QuotaQueue::default(),
             budgets: ClaimBudgets::default(),
+            return_budget: ReturnBudget::default(),
             budget_retry_at: None,
         }
     }

@@ -153,7 +153,10 @@ impl Execution<'_> {
             Action::Transfer { token, .. }
             | Action::TransferWithReference { token, .. }
             | Action::SetRecords { held_token: token, .. } => Some(*token),
-            Action::Issue { .. } | Action::SetTokenAuthority { .. } => {
+            Action::Issue { .. }
+            | Action::SetTokenAuthority { .. }
+            | Action::SetWallet { .. }
+            | Action::RequireOpenWallets { .. } => {
                 return sender == self.executor.token_authority;
             }
         };

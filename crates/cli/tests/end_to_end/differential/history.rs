@@ -65,10 +65,42 @@ async fn run_workload(chains: &ThreeChains, source: u32) {
     }
 }
 
+/// Has chain 1 credit or return exits of both other chains, with and without deadlines.
+async fn run_returns(chains: &ThreeChains) {
+    let (client, blocked) = (&chains.client, Address([7; 20]));
+    for action in [
+        Action::SetWallet { wallet: blocked, state: WalletState::Blocked },
+        Action::RequireOpenWallets { is_required: false },
+    ] {
+        let (chain, transfer_id, guard) = (ChainId(1), generate_transfer_id(), None);
+        let operation = Operation { chain, transfer_id, valid_until_ms: u64::MAX, guard, action };
+        let signed = chains.alice.sign_operation(client.get_network_id(), operation);
+        client.submit(signed).await.unwrap();
+    }
+    let (open, reference) = (chains.alice.get_address(), "R-1".parse().ok());
+    let send_outputs = |(source, recipients): (u32, [Address; 3])| async move {
+        let outputs = recipients.into_iter().zip([Some(600), None, None]).map(|(to, lifetime)| {
+            let terms = OutputTerms::new(true, lifetime);
+            let reference = reference.filter(|_| lifetime.is_some());
+            Output { terms, reference, ..build_output(1, to, 3, Automatic) }
+        });
+        let receipt = chains.withdraw(source, outputs.collect()).await;
+        for exit in receipt.get_exits() {
+            let is_credited = client.wait_for_credit(exit).await.is_ok();
+            assert_eq!(is_credited, exit.payment.recipient == open);
+        }
+    };
+    let transfers = [(0, [blocked, open, blocked]), (2, [open, blocked, blocked])];
+    for _ in 0..3 {
+        join_all(transfers.map(send_outputs)).await;
+    }
+}
+
 impl History {
     pub async fn record() -> Self {
         let chains = ThreeChains::start().await;
         join_all((0..3).map(|source| run_workload(&chains, source))).await;
+        run_returns(&chains).await;
         let output = build_output(0, chains.alice.get_address(), u128::MAX, Automatic);
         chains.settle_output(1, Output { token: LARGEST_TOKEN, ..output }).await;
 

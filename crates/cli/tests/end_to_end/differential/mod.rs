@@ -24,7 +24,12 @@ const BYTE_MUTATION_COUNT: usize = 1_000;
 const FIELD_MUTATION_COUNT: usize = 3_000;
 const REGISTRY_MUTATION_COUNT: usize = 300;
 /// Parts of the errors that the mutations must cause, so that they are known to reach each rule.
-const EXPECTED_CAUSES: [&str; 27] = [
+const EXPECTED_CAUSES: [&str; 32] = [
+    "has the return flag",
+    "order of claim_index",
+    "absent or not returnable",
+    "returned as expired",
+    "credited after its deadline",
     "that its contents have",
     "does not upgrade chain",
     "already has protocol version 2",

@@ -4,7 +4,9 @@ use std::fs;
 
 use buttonwood_client::{Client, Wallet};
 use buttonwood_deployment::{Admission, create_key_file};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, NodeId, OperationReceipt, Output, TokenId};
+use buttonwood_protocol::{
+    Amount, ChainId, ClaimMode, NodeId, OperationReceipt, Output, OutputTerms, TokenId,
+};
 
 use crate::harness::{Outcome, TOKEN, wait_until, withdraw_unchecked};
 use crate::hosts::{CHAIN_COUNT, Hosts, Load, get_wallet};
@@ -34,8 +36,15 @@ pub async fn withdraw(
     token: TokenId,
 ) -> OperationReceipt {
     let (recipient, claim_mode) = (get_wallet(3).get_address(), ClaimMode::Automatic);
-    let output =
-        Output { destination, recipient, token, amount: Amount(5), claim_mode, reference: None };
+    let output = Output {
+        destination,
+        recipient,
+        token,
+        amount: Amount(5),
+        claim_mode,
+        reference: None,
+        terms: OutputTerms::Final,
+    };
     withdraw_unchecked(client, sender, source, vec![output]).await
 }
 

@@ -7,7 +7,7 @@ use buttonwood_audit::export_chain;
 use buttonwood_client::{ErrorCode, generate_transfer_id};
 use buttonwood_deployment::files::NODE_RECORDS;
 use buttonwood_deployment::layout;
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, GroupId, NodeId, Output};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, GroupId, NodeId, Output, OutputTerms};
 
 use crate::harness::{TOKEN, run};
 use crate::hosts::{HOSTS, Hosts, Load, get_wallet};
@@ -89,6 +89,7 @@ async fn rotations_keep_old_exits_claimable_audits_passing_and_nodes_restartable
         amount: Amount(7),
         claim_mode,
         reference: None,
+        terms: OutputTerms::Final,
     };
     let old_exit = client
         .withdraw(&get_wallet(4), ChainId(0), generate_transfer_id(), vec![output])

@@ -21,7 +21,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
 use buttonwood_protocol::{
     self as protocol, Address, Amount, Certificate, ChainId, ClaimBundle, ClaimMode, EpochHeader,
-    Operation, Output, TokenOperation, TransferId,
+    Operation, Output, OutputTerms, TokenOperation, TransferId,
 };
 use buttonwood_replication::StateMachine;
 use buttonwood_runtime::{HostLoad, LocalTime};
@@ -329,6 +329,7 @@ impl Driver {
                     amount,
                     claim_mode,
                     reference: None,
+                    terms: OutputTerms::Final,
                 }],
             },
         };

@@ -1,0 +1,246 @@
+//! Returns: their reasons, deadlines and budget, and random runs that have them.
+
+use std::time::Duration;
+
+use buttonwood_delivery::MAX_PERIOD_RETURNS;
+use buttonwood_messages::chain::{GetClaim, SetClaimPolicy, SubmitClaim};
+use buttonwood_messages::credit_waits::{WaitForCredits, WaitOutcome};
+use buttonwood_protocol::limits::{MAX_WITHDRAWAL_OUTPUTS, MIN_LIFETIME_SECONDS};
+use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::{
+    Action, Amount, ChainId, ClaimMode, ClaimPolicy, Exit, GroupId, OperationReceipt, Output,
+    OutputTerms, PolicyUpdate, Quota, ReturnReason, VersionedPolicy, WalletState,
+};
+use buttonwood_runtime::simulation::Failure;
+use buttonwood_simulation::{Client, Cluster, Configuration, Outcome, get_token, run_seed};
+use buttonwood_transport::testing::list_replicas;
+use tokio::time::Instant;
+
+use crate::support::*;
+
+const BLOCKED_WALLET: usize = 2;
+
+fn build_output(client: &Client, terms: OutputTerms) -> Output {
+    Output { terms, ..sign_withdrawal(client, 1, ClaimMode::Automatic).operation.get_outputs()[0] }
+}
+
+async fn execute_action(client: &Client, chain: ChainId, action: Action) -> OperationReceipt {
+    client.submit_operations(vec![client.sign_action(chain, 0, u64::MAX, action)]).await.remove(0)
+}
+
+async fn withdraw(client: &Client, outputs: Vec<Output>) -> OperationReceipt {
+    execute_action(client, SOURCE, Action::Withdraw { outputs }).await
+}
+
+async fn set_policy(client: &Client, chain: ChainId, version: u64, policy: ClaimPolicy) {
+    let (next, key) = (VersionedPolicy { version, policy }, derive_key("wallet", 0));
+    let update = PolicyUpdate::sign(chain, next, client.get_network_id(), &key);
+    client.retry_call(chain, SetClaimPolicy { update }).await.unwrap();
+}
+
+async fn block_wallet(client: &Client, chain: ChainId, wallet_index: usize) {
+    let (wallet, state) = (client.get_wallet(wallet_index), WalletState::Blocked);
+    execute_action(client, chain, Action::SetWallet { wallet, state }).await;
+}
+
+/// Returns `None` for a credit. It claims nothing.
+async fn wait_for_outcome(client: &Client, exit: Exit) -> Option<ReturnReason> {
+    loop {
+        let call = WaitForCredits { exits: vec![exit], reports_holds: false };
+        match client.retry_call(exit.destination, call).await.unwrap().pop() {
+            Some((_, WaitOutcome::Returned(receipt))) => return Some(receipt.reason),
+            Some(_) => return None,
+            None => {}
+        }
+    }
+}
+
+async fn claim_output(
+    client: &Client,
+    receipt: &OperationReceipt,
+    index: usize,
+) -> Option<ReturnReason> {
+    let bundle = receipt.build_claim_bundle(index).unwrap();
+    let result = client.retry_call(DESTINATION, SubmitClaim { bundle }).await.unwrap().remove(0);
+    result.err().map(|error| error.return_receipt.expect("the error is a return").reason)
+}
+
+/// Lists the booking time of each return by `chain`.
+fn list_return_times_ms(outcome: &Outcome, chain: ChainId) -> Vec<u64> {
+    Vec::from_iter(outcome.epochs[chain.0 as usize].iter().flat_map(|epoch| {
+        let time_ms = epoch.certificate.inclusion.get_checkpoint().time_ms;
+        epoch.record.witness.input.extension.returns.iter().map(move |_| time_ms)
+    }))
+}
+
+#[test]
+fn each_refusal_returns_the_exit_and_its_source_credits_that_whatever_its_own_rules_are() {
+    let cluster = &mut Cluster::start(Configuration::new(1));
+    cluster.run_as_operator("returning exits", |client| async move {
+        let (token, refused_token) = (get_token(SOURCE), get_token(DESTINATION));
+        let policy = ClaimPolicy {
+            accepted_tokens: Some([token].into()),
+            minimum_amounts: [(token, Amount(5))].into(),
+            ..ClaimPolicy::default()
+        };
+        set_policy(&client, DESTINATION, 1, policy).await;
+        let refusing_policy = ClaimPolicy {
+            blocked_sources: [DESTINATION].into(),
+            accepted_tokens: Some([].into()),
+            minimum_amounts: [(token, Amount(1_000))].into(),
+        };
+        set_policy(&client, SOURCE, 1, refusing_policy).await;
+        block_wallet(&client, DESTINATION, BLOCKED_WALLET).await;
+        let (wallet, state) = (client.get_wallet(1), WalletState::Open);
+        execute_action(&client, DESTINATION, Action::SetWallet { wallet, state }).await;
+        for chain in [SOURCE, DESTINATION] {
+            execute_action(&client, chain, Action::RequireOpenWallets { is_required: true }).await;
+        }
+
+        let accepted =
+            Output { amount: Amount(5), ..build_output(&client, OutputTerms::Returnable) };
+        let to_blocked = Output { recipient: client.get_wallet(BLOCKED_WALLET), ..accepted };
+        let cases = [
+            (accepted, None),
+            (Output { token: refused_token, ..accepted }, Some(ReturnReason::UnacceptedToken)),
+            (Output { amount: Amount(4), ..accepted }, Some(ReturnReason::BelowMinimum)),
+            (to_blocked, Some(ReturnReason::BlockedRecipient)),
+            (
+                Output { recipient: client.get_wallet(3), ..accepted },
+                Some(ReturnReason::UnopenedRecipient),
+            ),
+            (Output { terms: OutputTerms::Final, ..to_blocked }, None),
+        ];
+        let receipt = withdraw(&client, cases.map(|(output, _)| output).into()).await;
+        for (index, (exit, (_, expected))) in receipt.get_exits().iter().zip(cases).enumerate() {
+            assert_eq!(wait_for_outcome(&client, *exit).await, expected);
+            assert_eq!(claim_output(&client, &receipt, index).await, expected);
+            let call = GetClaim { source: SOURCE, position: exit.position };
+            assert_eq!(
+                client.retry_call(DESTINATION, call).await.unwrap().is_some(),
+                expected.is_none()
+            );
+        }
+
+        let policy = ClaimPolicy { blocked_sources: [SOURCE].into(), ..ClaimPolicy::default() };
+        set_policy(&client, DESTINATION, 2, policy).await;
+        let receipt = withdraw(&client, vec![accepted]).await;
+        let outcome =
+            tokio::time::timeout(8 * SECOND, wait_for_outcome(&client, receipt.get_exits()[0]));
+        assert!(outcome.await.is_err(), "only a manual claim returns a blocked source's exit");
+        assert_eq!(claim_output(&client, &receipt, 0).await, Some(ReturnReason::BlockedSource));
+    });
+    assert_eq!(count_credits(&settle_and_check(cluster), SOURCE), 5);
+}
+
+#[test]
+fn an_exit_is_credited_up_to_its_deadline_and_returned_after_it() {
+    let cluster = &mut Cluster::start(Configuration::new(2));
+    let receipt = cluster.run_as_operator("withdrawing", |client| async move {
+        let output = build_output(&client, OutputTerms::Lifetime { seconds: MIN_LIFETIME_SECONDS });
+        withdraw(&client, vec![Output { claim_mode: ClaimMode::Manual, ..output }; 60]).await
+    });
+    cluster.simulation.run_for(SECOND * (MIN_LIFETIME_SECONDS - 10));
+    let outcomes = cluster.run_as_operator("claiming across the deadline", |client| async move {
+        let mut outcomes = Vec::new();
+        for index in 0..receipt.get_exits().len() {
+            let credits = client.submit_claim(receipt.build_claim_bundle(index).unwrap()).await;
+            outcomes.push(credits.len());
+            tokio::time::sleep(SECOND / 4).await;
+        }
+        outcomes
+    });
+    assert!(outcomes.is_sorted_by(|left, right| left >= right), "{outcomes:?}");
+    assert_eq!([outcomes[0], outcomes[outcomes.len() - 1]], [1, 0]);
+    settle_and_check(cluster);
+}
+
+/// Has `SOURCE` send `count` exits that `DESTINATION` returns, half by its filter and half by a wallet.
+async fn send_spam(client: &Client, count: usize) {
+    let accepted_tokens = Some([get_token(SOURCE)].into());
+    set_policy(client, DESTINATION, 1, ClaimPolicy { accepted_tokens, ..ClaimPolicy::default() })
+        .await;
+    block_wallet(client, DESTINATION, BLOCKED_WALLET).await;
+    let output = build_output(client, OutputTerms::Returnable);
+    let outputs = [
+        Output { token: get_token(DESTINATION), ..output },
+        Output { recipient: client.get_wallet(BLOCKED_WALLET), ..output },
+    ];
+    let operations = (0..count / MAX_WITHDRAWAL_OUTPUTS).map(|_| {
+        let outputs = outputs.repeat(MAX_WITHDRAWAL_OUTPUTS / 2);
+        client.sign_action(SOURCE, 0, u64::MAX, Action::Withdraw { outputs })
+    });
+    for operation in operations {
+        client.submit_operations(vec![operation]).await;
+    }
+}
+
+#[test]
+fn spam_is_returned_within_the_budget_and_delays_no_other_exit_of_its_source() {
+    const SPAM_COUNT: usize = 40_000;
+    let cluster = &mut Cluster::start(Configuration::new(3));
+    cluster.run_as_operator("sending spam", |client| async move {
+        send_spam(&client, SPAM_COUNT).await
+    });
+    let (latency, settled_at_ms) =
+        cluster.run_as_operator("paying beside it", |client| async move {
+            let mut latency = Duration::ZERO;
+            for _ in 0..5 {
+                let started_at = Instant::now();
+                let receipt =
+                    withdraw(&client, vec![build_output(&client, OutputTerms::Returnable)]).await;
+                assert_eq!(wait_for_outcome(&client, receipt.get_exits()[0]).await, None);
+                latency = latency.max(started_at.elapsed());
+            }
+            (latency, client.endpoint.get_host().get_unix_time_ms())
+        });
+    let times_ms = list_return_times_ms(&settle_and_check(cluster), DESTINATION);
+    assert_eq!(times_ms.len(), SPAM_COUNT);
+    assert!(times_ms[SPAM_COUNT / 2] > settled_at_ms, "the payments had no backlog beside them");
+    assert!(latency < 2 * SECOND, "{latency:?} of simulated time");
+    // Five seconds overlap six periods, and certificates can bunch up by one more.
+    let window = 7 * MAX_PERIOD_RETURNS;
+    assert!(times_ms.windows(window + 1).all(|times| times[window] - times[0] > 5_000));
+}
+
+#[test]
+fn postponed_returns_outlast_the_power_loss_of_both_chains_and_take_no_quota() {
+    const SPAM_COUNT: usize = 12_000;
+    let quota = Quota { exits_per_second: 1, burst_seconds: SPAM_COUNT as u32 };
+    let cluster = &mut Cluster::start(Configuration { quota, ..Configuration::new(4) });
+    cluster.run_as_operator("sending spam", |client| async move {
+        // It leaves the destination less quota than it has exits to return.
+        let output = Output { destination: SOURCE, ..build_output(&client, OutputTerms::Final) };
+        execute_action(&client, DESTINATION, Action::Withdraw { outputs: vec![output; 1_000] })
+            .await;
+        send_spam(&client, SPAM_COUNT).await;
+    });
+    for chain in [SOURCE, DESTINATION, SOURCE] {
+        cluster.simulation.run_for(2 * SECOND);
+        for machine in cluster.list_machines(&list_replicas(GroupId::Chain(chain))) {
+            cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+            cluster.restart_machine(machine);
+        }
+    }
+    assert_eq!(list_return_times_ms(&settle_and_check(cluster), DESTINATION).len(), SPAM_COUNT);
+}
+
+fn run_seeds(seeds: std::ops::Range<u64>, modify: fn(Configuration) -> Configuration) {
+    let reports = Vec::from_iter(seeds.map(|seed| {
+        println!("seed {seed}");
+        run_seed(modify(Configuration { has_returns: true, ..Configuration::draw(seed) }))
+    }));
+    for name in ["run: returns", "error: TRANSFER_RETURNED"] {
+        assert!(reports.iter().any(|report| report.counters.get_count(name) > 0), "no {name}");
+    }
+}
+
+#[test]
+fn seeds_with_returns_keep_every_invariant() {
+    run_seeds(100..108, |configuration| configuration);
+}
+
+#[test]
+fn recoveries_with_returns_keep_every_invariant() {
+    run_seeds(108..112, |configuration| Configuration { has_recovery: true, ..configuration });
+}
