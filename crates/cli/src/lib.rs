@@ -124,7 +124,7 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
             #[cfg(all(target_os = "linux", target_env = "gnu"))]
             huge_pages::map_code_in_huge_pages();
             if matches!(node.config.node, NodeId::Gateway(_)) {
-                allocator::select_mimalloc_without_huge_pages();
+                allocator::select_mimalloc_at_start();
             }
             buttonwood_runtime::set_epoch_size_handler(allocator::adapt_to_epoch);
             return Ok(run_node(node, Host::real(), lifetime)?);

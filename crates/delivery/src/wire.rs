@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::{MAX_BUNDLE_EXITS, MAX_EPOCH_EXITS};
 use buttonwood_protocol::{
     ChainId, CheckpointInclusion, ClaimBundle, ClaimMode, ClaimPolicy, ClaimedExit, ExitSummary,
-    Gap, Hash, MAX_POLICY_ENTRIES, NodeId, decode,
+    Gap, Hash, MAX_POLICY_ENTRIES, NodeId, decode, read_list,
 };
 use buttonwood_transport::Service;
 use bytes::Bytes;
@@ -232,6 +232,7 @@ pub struct EpochContext {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BundleBody {
+    #[borsh(deserialize_with = "read_list::<MAX_BUNDLE_EXITS, _, _>")]
     pub exits: Vec<ClaimedExit>,
     pub exit_proof: Vec<Hash>,
 }
@@ -258,7 +259,6 @@ pub fn decode_bundle(
     let (start, last) = (exits.first()?.range_start, exits.last()?.position);
     let is_deliverable = source.chain == sender
         && !inclusion.is_over_quota
-        && exits.len() <= MAX_BUNDLE_EXITS
         && (start..Gap::OPEN_END).contains(&last)
         && exits.iter().all(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
     let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };

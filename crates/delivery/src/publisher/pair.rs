@@ -357,7 +357,8 @@ impl Pair {
         let free_credit = self.compute_free_credit(selection.is_backlog, selection.window, now);
         let capacity = free_credit.checked_sub(BUNDLE_CREDIT_OVERHEAD + 1)? as usize + 1;
         let capacity = capacity.min(MAX_BUNDLE_EXITS);
-        let (mut exits, mut sent, mut examined) = (Vec::new(), Vec::<(Gap, Range)>::new(), *bounds);
+        let mut exits = Vec::with_capacity(capacity.min(run.get_exits_within(*bounds).len()));
+        let (mut sent, mut examined) = (Vec::<(Gap, Range)>::new(), *bounds);
         let (mut refused, mut postponed, mut has_unlisted_token) =
             (None::<Gap>, None::<Gap>, false);
         let unsent = self.ranges.iterate_overlaps(*bounds).filter(|(_, range)| range.is_unsent());
