@@ -35,7 +35,8 @@ const SHARD_INDEXES: [u8; 256] = {
 /// A scan takes about as long for this many rows as a look-up takes for one.
 const ROWS_PER_MISS: usize = 32;
 const ROW_COST: Duration = Duration::from_nanos(600);
-const MAX_ROWS_PER_SHARD_LOAD: usize = 16_384;
+/// The draft waits for a load, so this bounds it to about 50 ms of CPU.
+const MAX_ROWS_PER_SHARD_LOAD: usize = 4_096;
 /// The range of the limit, which follows the rate of changes. Loading stops at half of the limit, at
 /// most about 450 MB. The rest is for the keys that drafts touch.
 const MIN_ENTRIES: usize = 1_500;
@@ -118,9 +119,13 @@ impl BalanceCache {
     }
 
     /// Returns whether no look-up reads the store.
-    #[cfg(test)]
-    fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.shards.iter().all(|shard| shard.first_unloaded_key.is_none())
+    }
+
+    /// Returns whether `key` is in a range for which no look-up reads the store.
+    pub fn is_loaded(&self, key: Key) -> bool {
+        self.shards[get_shard_index(key)].is_loaded(key)
     }
 
     /// Reads those of `keys` for which [`Self::get_balance`] would read `store`.

@@ -59,6 +59,8 @@ pub struct ChainMachine {
     unstored_epochs: VecDeque<Arc<Epoch>>,
     /// The operations and credits since the last flush. It affects only memory.
     unflushed_item_count: usize,
+    /// Saves each epoch a look-up. False if that is unknown.
+    has_begun_migration: bool,
     compactor: Compactor,
     wallet_index: Arc<WalletIndex>,
     /// Saves each new operation a look-up, on a chain that release 0.1.0 never ran.
@@ -99,6 +101,7 @@ impl ChainMachine {
             )),
             wallet_index: Arc::new(WalletIndex::load(store)),
             unflushed_item_count: 0,
+            has_begun_migration: false,
             compactor: Compactor::default(),
             has_table_operations: has_table_operations(store),
         })
@@ -125,6 +128,7 @@ impl ChainMachine {
             policy: watch::Sender::default(),
             wallet_index: Arc::new(WalletIndex::load(store)),
             unflushed_item_count: 0,
+            has_begun_migration: false,
             compactor: Compactor::default(),
             has_table_operations: false,
         };

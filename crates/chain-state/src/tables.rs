@@ -229,6 +229,21 @@ impl NodeSource for StoredNodes<'_> {
     }
 }
 
+/// Likewise, while other tables of the store change.
+pub struct DetachedNodes(StoreView);
+
+impl DetachedNodes {
+    pub fn new(store: &Store) -> Self {
+        Self(store.get_table_view(MAP_NODES.prefix))
+    }
+}
+
+impl NodeSource for DetachedNodes {
+    fn load_node(&self, hash: &Hash) -> Option<StoredNode> {
+        MAP_NODES.read_or_stop(&self.0, hash)
+    }
+}
+
 /// Likewise from a view. A failed read is a missing node, which fails the map's operation.
 pub struct ViewedNodes<'a>(pub &'a StoreView);
 

@@ -3,13 +3,12 @@
 use std::ops::Range;
 
 use buttonwood_messages::listing::{EntryId, EntryKind};
-use buttonwood_protocol::{Address, ChainId, EpochHeader, ExecutedEpoch, Exit, Height, Reference};
+use buttonwood_protocol::{Address, ChainId, EpochHeader, Exit, Height, Reference, UnhashedItems};
 use buttonwood_storage::{
     Direction, PostingIndex, PostingMatches, PostingQuery, PostingStorage, StorageError, Store,
     StoreView,
 };
 
-use super::history::HistoryForm;
 use super::operation_summary::{LocalPayment, OperationSummary};
 use super::tables::{ENTRY_INDEX_PREFIX, RECIPIENT_INDEX_PREFIX};
 
@@ -99,15 +98,11 @@ impl WalletIndex {
     pub fn add_epoch(
         &mut self,
         store: &mut Store,
-        form: HistoryForm,
-        epoch: &ExecutedEpoch,
+        storage: PostingStorage,
+        epoch: UnhashedItems,
         operations: &OperationSummary,
     ) {
-        let storage = match form {
-            HistoryForm::Whole => PostingStorage::Tables,
-            HistoryForm::Compact | HistoryForm::Packed => PostingStorage::TablesAndArchive,
-        };
-        let height = epoch.header.height;
+        let height = epoch.height;
         let build_id = |kind, index| EntryLocation { height, kind, index }.to_id().0;
         for (index, Exit { payment, .. }) in epoch.iterate_credits() {
             let id = build_id(EntryKind::Received, index);
@@ -125,7 +120,7 @@ impl WalletIndex {
                 self.entries.add_item(store, storage, id, &[&sender.0, &recipient.0]);
             }
         }
-        for (index, exit) in (0..).zip(&epoch.exits) {
+        for (index, exit) in (0..).zip(epoch.exits) {
             let (id, payment) = (build_id(EntryKind::Sent, index), &exit.payment);
             if !payment.terms.is_return() {
                 self.add_entry(store, storage, id, payment.sender, payment.reference.as_ref());

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{Frontier, MerkleLog};
-use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
+use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource, PrunedMap};
 use foldhash::HashMap;
 
 use crate::exit_tree::assign_positions;
@@ -118,6 +118,40 @@ pub struct ExecutedEpoch {
     pub outflow_levels: Vec<(TokenId, OutflowLevel)>,
 }
 
+/// The fields of an [`ExecutedEpoch`] that need no hashing.
+#[derive(Clone, Copy)]
+pub struct UnhashedItems<'a> {
+    pub height: Height,
+    pub exits: &'a [Exit],
+    pub credits: &'a [Exit],
+    pub returns: &'a [ClaimReturn],
+}
+
+impl<'a> UnhashedItems<'a> {
+    /// [`ExecutedEpoch::iterate_credits`].
+    pub fn iterate_credits(self) -> impl Iterator<Item = (u32, &'a Exit)> {
+        iterate_credited(self.credits, self.returns)
+    }
+}
+
+/// Runs the independent parts of an execution. No result depends on their order.
+pub trait PartScheduler: Sync {
+    /// Runs `left` on this thread, and `right` on any.
+    fn join_parts<L, R: Send>(
+        &self,
+        left: impl FnOnce() -> L,
+        right: impl FnOnce() -> R + Send,
+    ) -> (L, R);
+}
+
+struct Sequential;
+
+impl PartScheduler for Sequential {
+    fn join_parts<L, R>(&self, left: impl FnOnce() -> L, right: impl FnOnce() -> R) -> (L, R) {
+        (left(), right())
+    }
+}
+
 /// The state to which a header commits.
 #[derive(Debug)]
 pub struct ChainState {
@@ -171,27 +205,71 @@ impl ChainState {
         &mut self,
         input: &EpochInput,
         nodes: &impl NodeSource,
-        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog,
+        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog + Send,
+    ) -> Result<(ExecutedEpoch, PrunedState), EpochError> {
+        self.execute_parts(input, nodes, &Sequential, build_exit_log, |_| ())
+    }
+
+    /// [`Self::execute`], with each map and the logs as parts that `scheduler` may run at once. Meanwhile
+    /// this thread calls `read_items`, whose argument is valid only if the execution succeeds.
+    pub fn execute_beside(
+        &mut self,
+        input: &EpochInput,
+        nodes: &impl NodeSource,
+        scheduler: &impl PartScheduler,
+        read_items: impl FnOnce(UnhashedItems),
+    ) -> Result<(ExecutedEpoch, PrunedState), EpochError> {
+        self.execute_parts(input, nodes, scheduler, build_log, read_items)
+    }
+
+    fn execute_parts(
+        &mut self,
+        input: &EpochInput,
+        nodes: &impl NodeSource,
+        scheduler: &impl PartScheduler,
+        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog + Send,
+        read_items: impl FnOnce(UnhashedItems),
     ) -> Result<(ExecutedEpoch, PrunedState), EpochError> {
         let height = check_input(&self.header, input)?;
         let (previous, frontier) = (self.header.clone(), self.get_frontier().to_vec());
         self.get_maps().into_iter().for_each(MerkleMap::start_recording);
 
-        let credits = self.spend_claims(&input.claims, nodes)?;
+        let Self { balances, nullifiers, exit_cursors, .. } = self;
         let returns = input.extension.returns.clone();
-        check_returns(&credits, &returns, input.timestamp_ms)?;
-        let withdrawals = insert_derived_exits(&input.withdrawals, &credits, &returns);
-        let exits = assign_positions(&previous, &withdrawals, &mut self.exit_cursors, nodes)?;
-        let outflow_levels = self.update_balances(&credits, input, nodes)?;
+        let update_nullifiers = || {
+            spend_claims(nullifiers, &input.claims, nodes).map(|()| finish_map(&mut nullifiers.0))
+        };
+        let update_other_parts = || {
+            let credits = list_claimed_exits(previous.chain, &input.claims);
+            check_returns(&credits, &returns, input.timestamp_ms)?;
+            let withdrawals = insert_derived_exits(&input.withdrawals, &credits, &returns);
+            let exits = assign_positions(&previous, &withdrawals, exit_cursors, nodes)?;
+            let build_logs = || {
+                let mut claim_leaves = hash_exits(&credits);
+                replace_returned_leaves((0, &credits), &returns, &mut claim_leaves);
+                (build_exit_log(&exits), MerkleLog::new(claim_leaves))
+            };
+            let update_balances = || {
+                let levels = balances.apply_flows(previous.chain, &credits, input, nodes);
+                levels.map(|levels| (levels, [&mut balances.0, exit_cursors].map(finish_map)))
+            };
+            let items =
+                UnhashedItems { height, exits: &exits, credits: &credits, returns: &returns };
+            let ((), (logs, updated)) = scheduler.join_parts(
+                || read_items(items),
+                || scheduler.join_parts(build_logs, update_balances),
+            );
+            Ok::<_, EpochError>((credits, exits, logs, updated?))
+        };
+        let (other_parts, nullifiers) = scheduler.join_parts(update_other_parts, update_nullifiers);
+        let nullifiers = nullifiers?;
+        let (credits, exits, (exit_log, claim_log), (outflow_levels, [balances, exit_cursors])) =
+            other_parts?;
 
-        let mut claim_leaves = hash_exits(&credits);
-        replace_returned_leaves((0, &credits), &returns, &mut claim_leaves);
-        let (exit_log, claim_log) = (build_exit_log(&exits), MerkleLog::new(claim_leaves));
         let (first_position, exit_count) = (previous.get_next_position(), exits.len() as u32);
         let epoch_exit_root = exit_log.get_root();
         let completed_subtrees =
             self.frontier.append(hash_epoch_exits(first_position, exit_count, &epoch_exit_root));
-        let [balances, nullifiers, exit_cursors] = self.get_maps().map(MerkleMap::finish_recording);
         let [balance_root, nullifier_root, exit_cursor_root] =
             self.get_maps().map(MerkleMap::compute_root);
         self.header = EpochHeader {
@@ -227,30 +305,45 @@ impl ChainState {
             PrunedState { header: previous, frontier, balances, nullifiers, exit_cursors },
         ))
     }
+}
 
-    /// Spends each run of adjoining ranges with one update of the nullifier set.
-    fn spend_claims(
-        &mut self,
-        claims: &[CheckpointClaims],
-        nodes: &impl NodeSource,
-    ) -> Result<Vec<Exit>, EpochError> {
-        let mut credits = Vec::with_capacity(count_claims(claims));
-        for claims in claims.iter().flat_map(|claims| &claims.sources) {
-            let source = claims.source.chain;
-            for exit in &claims.exits {
-                check_range(source, exit.range_start, exit.position)?;
-                credits.push(exit.to_exit(source, self.header.chain));
-            }
-            for (first, last) in list_claim_runs(&claims.exits) {
-                self.nullifiers.spend_range(source, first, last, nodes)?;
-            }
+/// Spends each run of adjoining ranges with one update of the nullifier set.
+fn spend_claims(
+    nullifiers: &mut NullifierSet,
+    claims: &[CheckpointClaims],
+    nodes: &impl NodeSource,
+) -> Result<(), EpochError> {
+    for claims in claims.iter().flat_map(|claims| &claims.sources) {
+        let source = claims.source.chain;
+        for exit in &claims.exits {
+            check_range(source, exit.range_start, exit.position)?;
         }
-        Ok(credits)
+        for (first, last) in list_claim_runs(&claims.exits) {
+            nullifiers.spend_range(source, first, last, nodes)?;
+        }
     }
+    Ok(())
+}
 
+fn list_claimed_exits(destination: ChainId, claims: &[CheckpointClaims]) -> Vec<Exit> {
+    let mut exits = Vec::with_capacity(count_claims(claims));
+    for claims in claims.iter().flat_map(|claims| &claims.sources) {
+        exits.extend(claims.exits.iter().map(|it| it.to_exit(claims.source.chain, destination)));
+    }
+    exits
+}
+
+/// Returns the recording of `map`, and hashes its changes.
+fn finish_map(map: &mut MerkleMap) -> PrunedMap {
+    map.compute_root();
+    map.finish_recording()
+}
+
+impl BalanceTree {
     /// Returns the new outflow levels.
-    fn update_balances(
+    fn apply_flows(
         &mut self,
+        chain: ChainId,
         credits: &[Exit],
         input: &EpochInput,
         nodes: &impl NodeSource,
@@ -271,18 +364,18 @@ impl ChainState {
         let outflow_levels = self.update_outflow_levels(&flows, input, nodes)?;
         for operation in &input.token_operations {
             let (index, amount) = operation.get_issuance();
-            let token = TokenId { issuer: self.header.chain, index };
-            let supply = operation.apply(self.balances.get_supply(token, nodes)?)?;
-            self.balances.set_supply(token, supply, nodes)?;
+            let token = TokenId { issuer: chain, index };
+            let supply = operation.apply(self.get_supply(token, nodes)?)?;
+            self.set_supply(token, supply, nodes)?;
             flows.entry(token).or_default().add_credit(token, amount)?;
         }
         let mut flows = Vec::from_iter(flows);
         flows.sort_unstable_by_key(|(token, _)| u64::from(*token));
         for (token, mut flow) in flows {
-            flow.add_credit(token, self.balances.get_balance(token, nodes)?)?;
+            flow.add_credit(token, self.get_balance(token, nodes)?)?;
             let balance =
                 flow.credit.checked_sub(flow.debit).ok_or(EpochError::Overdraft(token))?;
-            self.balances.set_balance(token, balance, nodes)?;
+            self.set_balance(token, balance, nodes)?;
         }
         Ok(outflow_levels)
     }
@@ -298,10 +391,10 @@ impl ChainState {
                 credited: flow.credit,
                 withdrawn: flow.debit,
             });
-            let level = self.balances.get_outflow_level(token, nodes)?;
+            let level = self.get_outflow_level(token, nodes)?;
             let level = limit.apply_flow(level, flow, input.timestamp_ms);
             let level = level.ok_or(EpochError::OutflowLimitExceeded(token))?;
-            self.balances.set_outflow_level(token, level, nodes)?;
+            self.set_outflow_level(token, level, nodes)?;
             Ok((token, level))
         }))
     }

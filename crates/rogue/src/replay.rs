@@ -90,7 +90,7 @@ impl ForkableState {
     pub fn apply_input_with(
         &mut self,
         input: &EpochInput,
-        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog,
+        build_exit_log: impl FnOnce(&[Exit]) -> MerkleLog + Send,
     ) -> (ExecutedEpoch, PrunedState) {
         let executed = self.state.execute_with(input, &self.nodes, build_exit_log);
         self.store_nodes();

@@ -54,6 +54,11 @@ impl Overlay {
         self.tables[self.find_table(*key.first()?).ok()?].1.get(key)
     }
 
+    /// Returns a clone without the keys that start with another byte than `prefix`.
+    pub fn select_table(&self, prefix: u8) -> Self {
+        Self { tables: Vec::from_iter(self.find_table(prefix).map(|it| self.tables[it].clone())) }
+    }
+
     /// Returns the part that holds the keys that start with `prefix`.
     pub fn open_table(&mut self, prefix: u8) -> &mut TableOverlay {
         let index = self.find_table(prefix).unwrap_or_else(|index| {

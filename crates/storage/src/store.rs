@@ -217,12 +217,21 @@ impl Store {
 
     /// Returns the current contents, without IO or a copy. Later writes do not change them.
     pub fn get_view(&self) -> StoreView {
+        self.build_view(Overlay::clone)
+    }
+
+    /// [`Self::get_view`] for reading only the keys that start with `prefix`. While a view exists, a write
+    /// to one of its tables starts a new layer.
+    pub fn get_table_view(&self, prefix: u8) -> StoreView {
+        self.build_view(|overlay| overlay.select_table(prefix))
+    }
+
+    fn build_view(&self, copy_overlay: impl Fn(&Overlay) -> Overlay) -> StoreView {
         let LowerLayers { frozen, frozen_ids, flushed } = self.lower_layers.read().clone();
-        let (overlay, recent_ids) = (self.overlay.clone(), self.recent_ids.clone());
         StoreView {
-            overlay,
+            overlay: copy_overlay(&self.overlay),
             frozen: frozen.unwrap_or_default(),
-            recent_ids,
+            recent_ids: self.recent_ids.clone(),
             frozen_ids,
             flushed,
             shared_archive: None,

@@ -43,7 +43,7 @@ pub enum MigrationError {
 }
 
 /// Notes, before the first epoch in compact form, that all earlier ones have to be migrated.
-pub(super) fn begin_migration(store: &mut Store, last_height: Height) {
+pub fn begin_migration(store: &mut Store, last_height: Height) {
     if !MIGRATION.contains_key(store, &()) {
         let progress =
             MigrationProgress { moved_genesis_chunks: 0, next_height: Height(1), last_height };

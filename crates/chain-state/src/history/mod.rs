@@ -17,7 +17,7 @@ use buttonwood_storage::{ArchiveReader, RecordLocation, StorageError, Store, dec
 
 pub use self::block::EpochBlock;
 pub use self::compaction::{Compaction, Compactor, compact_due_epochs};
-pub use self::migration::{MigrationProgress, MigrationStep};
+pub use self::migration::{MigrationProgress, MigrationStep, begin_migration};
 pub use self::recall::{Recall, RecallPlan, find_offload_limit};
 use super::Epoch;
 use super::archived_epoch::{
@@ -120,11 +120,8 @@ pub fn encode_epoch(
 }
 
 /// Stores the next epoch.
-pub fn append_epoch(store: &mut Store, epoch: &Epoch, encoded: &EncodedEpoch, form: HistoryForm) {
+pub fn append_epoch(store: &mut Store, epoch: &Epoch, encoded: &EncodedEpoch) {
     let height = epoch.get_header().height;
-    if form != HistoryForm::Whole {
-        migration::begin_migration(store, Height(height.0 - 1));
-    }
     match encoded {
         EncodedEpoch::Staged(record) => STAGED_RECORDS.put(store, &height, record),
         EncodedEpoch::Archived(encoded) => archive_epoch(store, epoch, encoded),

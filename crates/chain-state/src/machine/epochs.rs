@@ -1,16 +1,16 @@
 //! Applies one epoch, from an entry in rows or in the form of a release up to 0.3.0.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_protocol::{
-    Certificate, CheckpointClaims, CheckpointInclusion, EpochExtension, EpochInput, Exit, Height,
-    LedgerBatch, RegistryVersion, Witness, hash_operations,
+    Certificate, CheckpointClaims, CheckpointInclusion, EpochExtension, EpochInput, Height,
+    LedgerBatch, PartScheduler, RegistryVersion, UnhashedItems, Witness, hash_operations,
 };
 use buttonwood_runtime::{join_computations, report_epoch_size};
-use buttonwood_storage::{StorageError, Store};
+use buttonwood_storage::{PostingStorage, StorageError, Store};
 
 use super::returns::{index_returns, save_former_rules};
 use super::{ChainMachine, OPERATION_COST};
@@ -19,10 +19,25 @@ use crate::ledger::LedgerChanges;
 use crate::operation_index::index_operations_beside;
 use crate::operation_summary::OperationSummary;
 use crate::rows::{DecodedEntry, RowEntry};
-use crate::tables::{self, ClaimRun, ItemLocation, StoredNodes};
+use crate::tables::{self, ClaimRun, DetachedNodes, ItemLocation};
 use crate::{Epoch, EpochEntry, SealedEpoch, SequencerRun};
 
 const IS_VALID: &str = "a sequencer commits only valid epochs";
+/// An epoch with this many exits and claims fills large batches of postings. Part of the archive's format.
+const MIN_LARGE_BATCH_ITEMS: usize = 4_096;
+
+/// Runs the parts of an execution on several cores if the whole epoch's estimated cost is high.
+struct PartCost(Duration);
+
+impl PartScheduler for PartCost {
+    fn join_parts<L, R: Send>(
+        &self,
+        left: impl FnOnce() -> L,
+        right: impl FnOnce() -> R + Send,
+    ) -> (L, R) {
+        join_computations(self.0, left, right)
+    }
+}
 
 /// What either form of entry gives.
 struct NextEpoch<'a> {
@@ -41,6 +56,8 @@ struct EpochContent<'a> {
     batch: LedgerBatch,
     items: EntryItems<'a>,
     form: HistoryForm,
+    /// Whether this replica sends the witness.
+    is_sequencer: bool,
 }
 
 fn select_form(skips_block: bool) -> HistoryForm {
@@ -90,16 +107,13 @@ impl ChainMachine {
                 batch: decoded.items.batch,
                 items: EntryItems::Rows(&rows),
                 form: select_form(header.skips_block),
+                is_sequencer,
             },
         };
         let epoch = self.apply_epoch(store, next);
         self.last_run = Some((header.run.id, self.header_hash));
         if let Some(time_ms) = header.sealed_at_ms {
             tables::SEAL_TIMES.put(store, &header.height, &time_ms);
-        }
-        if is_sequencer {
-            // Its main thread reads the witness next.
-            epoch.witness.encode_now();
         }
         Some(epoch)
     }
@@ -138,6 +152,7 @@ impl ChainMachine {
                 batch: LedgerBatch::from_hashes(operations, &hashes, entry.timestamp_ms),
                 items: EntryItems::Operations(operations),
                 form,
+                is_sequencer: false,
             },
         };
         self.apply_epoch(store, next)
@@ -157,7 +172,7 @@ impl ChainMachine {
             tables::RECORDS.put(store, key, record);
         }
         if let Some(authority) = summary.new_authority.or(content.extension.new_authority) {
-            let former = std::mem::replace(&mut self.token_authority, authority);
+            let former = replace(&mut self.token_authority, authority);
             tables::FORMER_AUTHORITIES.put(store, &self.get_header().height.next(), &former);
         }
 
@@ -192,8 +207,9 @@ impl ChainMachine {
             claims,
             extension,
             mut batch,
-            items,
+            items: entry_items,
             form,
+            is_sequencer,
         } = content;
         let input = EpochInput {
             timestamp_ms,
@@ -205,22 +221,31 @@ impl ChainMachine {
             withdrawals: take(&mut batch.withdrawals),
             extension,
         };
-        let (executed, previous) = self.state.execute(&input, &StoredNodes(store)).expect(IS_VALID);
-        let executed = Arc::new(executed);
+        if form != HistoryForm::Whole && !replace(&mut self.has_begun_migration, true) {
+            history::begin_migration(store, self.get_header().height);
+        }
+        let nodes = DetachedNodes::new(store);
+        let write_indexes = |items: UnhashedItems| {
+            index_claims(store, items);
+            index_returns(store, items);
+            let storage = select_posting_storage(form, entry_items, items);
+            Arc::make_mut(&mut self.wallet_index).add_epoch(store, storage, items, summary);
+        };
+        let result = self.state.execute_beside(&input, &nodes, &PartCost(cost), write_indexes);
+        let (executed, previous) = result.expect(IS_VALID);
         self.header_hash = executed.header.compute_hash();
-        let write_indexes = || {
-            self.index_credits(store, &executed.credits);
-            index_returns(store, &executed);
-            Arc::make_mut(&mut self.wallet_index).add_epoch(store, form, &executed, summary);
+        let (witness, output_offsets) =
+            (Arc::new(Witness::new(previous, input)), summary.output_offsets.clone());
+        let epoch = Epoch::from_parts(witness.clone(), output_offsets, Arc::new(executed), batch);
+        let mut append_epoch = || {
+            let encoded = history::encode_epoch(&epoch, &witness, entry_items, form);
+            history::append_epoch(store, &epoch, &encoded);
         };
-        let encode_epoch = || {
-            let (witness, output_offsets) =
-                (Arc::new(Witness::new(previous, input)), summary.output_offsets.clone());
-            let epoch = Epoch::from_parts(witness.clone(), output_offsets, executed.clone(), batch);
-            (history::encode_epoch(&epoch, &witness, items, form), epoch)
-        };
-        let ((), (encoded, epoch)) = join_computations(cost, write_indexes, encode_epoch);
-        history::append_epoch(store, &epoch, &encoded, form);
+        match is_sequencer {
+            // Its main thread reads the witness next.
+            true => _ = join_computations(cost, append_epoch, || epoch.witness.encode_now()),
+            false => append_epoch(),
+        }
         Arc::new(epoch)
     }
 
@@ -254,14 +279,33 @@ impl ChainMachine {
         history::append_certificate(store, &self.compactor, &epoch, certificate);
         height
     }
+}
 
-    fn index_credits(&self, store: &mut Store, credits: &[Exit]) {
-        let mut first_credit = ItemLocation { height: self.get_header().height, index: 0 };
-        for run in tables::split_claim_runs(credits) {
-            let (first, last) = (&run[0], &run[run.len() - 1]);
-            let value = ClaimRun { first_position: first.position, first_credit };
-            tables::PACKED_CLAIM_RUNS.insert_row(store, last.source, last.position, &value);
-            first_credit.index += run.len() as u32;
-        }
+fn index_claims(store: &mut Store, UnhashedItems { height, credits, .. }: UnhashedItems) {
+    let mut first_credit = ItemLocation { height, index: 0 };
+    let mut rows = Vec::from_iter(tables::split_claim_runs(credits).map(|run| {
+        let (first, last) = (&run[0], &run[run.len() - 1]);
+        let value = ClaimRun { first_position: first.position, first_credit };
+        first_credit.index += run.len() as u32;
+        (last.source, last.position, value)
+    }));
+    // Consecutive writes then share their path in the store's B-tree. Each source keeps its order.
+    rows.sort_by_key(|row| row.0);
+    for (source, position, value) in rows {
+        tables::PACKED_CLAIM_RUNS.insert_row(store, source, position, &value);
+    }
+}
+
+/// It determines the archive's bytes, so an entry of a release keeps the storage of that release.
+fn select_posting_storage(
+    form: HistoryForm,
+    entry_items: EntryItems,
+    items: UnhashedItems,
+) -> PostingStorage {
+    let is_large = items.credits.len() + items.exits.len() >= MIN_LARGE_BATCH_ITEMS;
+    match (form, entry_items) {
+        (HistoryForm::Whole, _) => PostingStorage::Tables,
+        (_, EntryItems::Rows(_)) if is_large => PostingStorage::LargeBatches,
+        _ => PostingStorage::TablesAndArchive,
     }
 }

@@ -1,20 +1,24 @@
 //! Stores and undoes what an epoch adds for returns: the index of its returned claims, and wallet rules.
 
 use buttonwood_protocol::{
-    Address, ChainId, ExecutedEpoch, Height, Position, RecordKey, WalletRecord,
+    Address, ChainId, ClaimReturn, ExecutedEpoch, Exit, Height, Position, RecordKey, UnhashedItems,
+    WalletRecord,
 };
 use buttonwood_storage::Store;
 
 use crate::tables::{FORMER_WALLET_RULES, FormerRecords, RECORDS, RETURNED_CLAIMS};
 
-fn iterate_returned_keys(epoch: &ExecutedEpoch) -> impl Iterator<Item = (ChainId, Position)> {
-    let exits = epoch.returns.iter().map(|it| &epoch.credits[it.claim_index as usize]);
+fn iterate_returned_keys(
+    credits: &[Exit],
+    returns: &[ClaimReturn],
+) -> impl Iterator<Item = (ChainId, Position)> {
+    let exits = returns.iter().map(|it| &credits[it.claim_index as usize]);
     exits.map(|exit| (exit.source, exit.position))
 }
 
-pub(super) fn index_returns(store: &mut Store, epoch: &ExecutedEpoch) {
-    for key in iterate_returned_keys(epoch) {
-        RETURNED_CLAIMS.put(store, &key, &epoch.header.height);
+pub(super) fn index_returns(store: &mut Store, items: UnhashedItems) {
+    for key in iterate_returned_keys(items.credits, items.returns) {
+        RETURNED_CLAIMS.put(store, &key, &items.height);
     }
 }
 
@@ -34,7 +38,8 @@ pub(super) fn save_former_rules(
 
 /// Undoes both for the latest `epoch`.
 pub(super) fn revert_returns_and_rules(store: &mut Store, epoch: &ExecutedEpoch) {
-    iterate_returned_keys(epoch).for_each(|key| RETURNED_CLAIMS.delete(store, &key));
+    iterate_returned_keys(&epoch.credits, &epoch.returns)
+        .for_each(|key| RETURNED_CLAIMS.delete(store, &key));
     let Some(former) = FORMER_WALLET_RULES.get(store, &epoch.header.height) else { return };
     FORMER_WALLET_RULES.delete(store, &epoch.header.height);
     for (key, record) in former {

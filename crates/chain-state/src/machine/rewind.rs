@@ -80,6 +80,7 @@ impl ChainMachine {
             tables::PACKED_EXIT_EPOCHS.remove_row(store, (), exit.position);
         }
         history::remove_epoch(store, reverted.header.height);
+        self.has_begun_migration = false;
         self.unstored_epochs.pop_back();
         let heights = self.get_header().stored_height.0 + 1..=reverted.header.stored_height.0;
         let mut inclusions = Vec::from_iter(

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use buttonwood_merkle::hash_parts;
 use buttonwood_messages::listing::{EntryId, EntryKind};
-use buttonwood_protocol::{Action, ChainId, Height, PaymentFlags, Position, TransferKind, encode};
+use buttonwood_protocol::{
+    Action, ChainId, Height, PaymentFlags, Position, TransferKind, Witness, encode,
+};
 use buttonwood_replication::StateMachine;
 use buttonwood_storage::{Direction, Key, PostingMatches, Value};
 use bytes::Bytes;
@@ -91,6 +93,11 @@ impl ChainPair {
 
     /// Searches both replicas for each wallet of each payment, without and with its reference.
     fn check_searches(&self) {
+        self.check_some_searches(1);
+    }
+
+    /// Likewise, but for only one reference in `key_step`.
+    fn check_some_searches(&self, key_step: usize) {
         let mut keys = BTreeSet::new();
         for certificate in &self.old.certificates {
             let epochs = locate_epoch(&self.old, certificate.header.height).read_records().unwrap();
@@ -113,14 +120,20 @@ impl ChainPair {
             }
         }
         keys.extend(Vec::from_iter(keys.iter().map(|&(wallet, _)| (wallet, None))));
-        for key in keys {
+        let is_selected =
+            |(index, key): &(usize, (_, Option<_>))| index % key_step == 0 || key.1.is_none();
+        for (_, key) in keys.into_iter().enumerate().filter(is_selected) {
             let [expected, actual] = [&self.old, &self.rows].map(|chain| {
                 let (index, view) = (chain.machine.get_wallet_index(), chain.store.get_view());
-                let range = (0..u64::MAX, Direction::Ascending);
-                let matches = index.search_entries(&view, key, &EntryKind::ALL, range, usize::MAX);
-                let PostingMatches { items, stopped_at } = matches.unwrap();
-                assert_eq!(stopped_at, None);
-                items
+                let (mut start, mut found) = (Some(0), Vec::new());
+                while let Some(range) = start.map(|start| (start..u64::MAX, Direction::Ascending)) {
+                    let matches =
+                        index.search_entries(&view, key, &EntryKind::ALL, range, usize::MAX);
+                    let PostingMatches { items, stopped_at } = matches.unwrap();
+                    found.extend(items);
+                    start = stopped_at.map(|item| item + 1);
+                }
+                found
             });
             assert!(!expected.is_empty() && actual == expected, "{key:?}");
         }
@@ -173,6 +186,23 @@ fn read_answers(reader: &dyn EpochReader, epoch: &Epoch, chain: &TestChain) -> V
 #[test]
 fn rows_give_the_headers_witnesses_tables_exports_and_proofs_of_the_old_entry() {
     compare_entry_forms(0);
+}
+
+#[test]
+fn epochs_that_several_threads_apply_have_the_header_and_postings_of_one_thread() {
+    let mut pair = ChainPair::new();
+    // The old entries fill several batches of postings, and the rows part of one large batch.
+    for seed in FIRST_RETURNING_SEED..FIRST_RETURNING_SEED + 4 {
+        pair.apply_epoch(seed, 3_500, true);
+    }
+    for epoch in &pair.epochs {
+        let header = epoch.get_header();
+        let item_count = header.exit_count + header.claim_count;
+        assert!(item_count > 4_096, "{item_count} items fill no large batch");
+        let witness = Witness::from_bytes(&epoch.witness).unwrap();
+        assert_eq!(witness.execute().unwrap().header, *header);
+    }
+    pair.check_some_searches(97);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub enum MapError {
 }
 
 /// Supplies the nodes that a map does not hold in memory.
-pub trait NodeSource {
+pub trait NodeSource: Sync {
     fn load_node(&self, hash: &Hash) -> Option<StoredNode>;
 }
 

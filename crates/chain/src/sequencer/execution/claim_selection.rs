@@ -105,8 +105,6 @@ impl Execution<'_> {
         let certified_at_ms = bundle.inclusion.get_checkpoint().time_ms;
         let mut is_claimed = selections.iter().map(Selection::is_claimed);
         if let Some(bundle) = bundle.retain_exits(|_| is_claimed.next() == Some(true)) {
-            let keys = bundle.exits.iter().map(|exit| (exit.payment.recipient, exit.payment.token));
-            self.executor.ledger.cache.warm_entries(keys);
             let claims = bundle.exits.iter().zip(selections.iter().filter(|it| it.is_claimed()));
             let credits =
                 claims.filter(|(_, it)| **it == Selection::Credit).map(|it| &it.0.payment);

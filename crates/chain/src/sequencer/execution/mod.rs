@@ -8,6 +8,7 @@ mod claim_selection;
 mod draft;
 mod operations;
 mod overlay;
+mod prefetch;
 mod quota_queue;
 mod refusal_table;
 mod returns;
@@ -24,7 +25,6 @@ use buttonwood_protocol::{
     Address, Amount, ChainId, EpochHeader, Height, Ledger, LedgerState, OutflowTracker, Registry,
     RegistryVersion, TokenId, VersionedPolicy,
 };
-use buttonwood_runtime::map_computations;
 use buttonwood_storage::Store;
 use foldhash::HashMap;
 use tokio::time::Instant;
@@ -33,8 +33,8 @@ use self::claim_budget::ClaimBudgets;
 pub use self::claim_selection::find_policy_hold;
 use self::draft::Draft;
 pub use self::draft::{DraftStatus, EpochContent, estimate_job_bytes};
-use self::operations::iterate_debited_keys;
 use self::overlay::Overlay;
+use self::prefetch::{prefetch_rows, warm_credited_balances};
 use self::quota_queue::QuotaQueue;
 use self::refusal_table::RefusalTable;
 pub use self::view::AppliedView;
@@ -48,8 +48,6 @@ use crate::state::{
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The time to decide about one operation or exit.
 const ITEM_COST: Duration = Duration::from_micros(3);
-/// The time for one look-up that misses the block cache.
-const LOOKUP_COST: Duration = Duration::from_micros(10);
 
 /// What the applied state lacks: the sealed epochs that are not applied yet, and the draft.
 pub struct Executor {
@@ -87,6 +85,8 @@ pub struct Rules {
 pub struct ExecutionTask {
     executor: Box<Executor>,
     jobs: VecDeque<VerifiedJob>,
+    /// The first jobs, which their source's budget has deferred before.
+    retried_count: usize,
     quota: QuotaUse,
     now: Instant,
 }
@@ -223,6 +223,7 @@ impl ExecutionTask {
         quota: QuotaUse,
         now: Instant,
     ) -> Self {
+        let new_count = jobs.len();
         if executor.budget_retry_at.is_none_or(|time| time <= now) {
             executor.budget_retry_at = Some(now + BUDGET_RETRY_INTERVAL);
             executor
@@ -231,7 +232,7 @@ impl ExecutionTask {
                 .rev()
                 .for_each(|job| jobs.push_front(Job::Claims(job)));
         }
-        Self { executor, jobs, quota, now }
+        Self { executor, retried_count: jobs.len() - new_count, jobs, quota, now }
     }
 
     pub fn get_jobs(&self) -> &VecDeque<VerifiedJob> {
@@ -250,7 +251,7 @@ impl ExecutionTask {
     /// Adds the jobs to the draft until it is full. `view` was captured for these jobs, and its
     /// epochs since [`Executor::new`] are all this executor's.
     pub fn run(self, view: &AppliedView, rules: &Rules) -> ExecutionResult {
-        let Self { mut executor, mut jobs, quota, now } = self;
+        let Self { mut executor, mut jobs, retried_count, quota, now } = self;
         executor.overlays.retain(|overlay| overlay.height > view.height);
         executor.ledger.advance_base(&view.store, view.height, now);
         if !executor.adopt_rules(&rules.registry) {
@@ -259,7 +260,7 @@ impl ExecutionTask {
         }
         executor.draft.renew_header(rules);
         executor.quota_queue.remove_expired(now);
-        prefetch_operations(&mut jobs, view, &mut executor.ledger);
+        prefetch_rows(&mut jobs.make_contiguous()[retried_count..], view, &mut executor.ledger);
 
         let bucket_limit =
             rules.registry.compute_bucket_limit(executor.chain, quota.level.registry_version);
@@ -287,7 +288,12 @@ impl ExecutionTask {
             now,
             replies: Vec::new(),
         };
+        // Counts the next jobs that need no warming.
+        let mut warmed_count = retried_count;
         while let Some(job) = jobs.pop_front() {
+            warmed_count = warmed_count.checked_sub(1).unwrap_or_else(|| {
+                warm_credited_balances(&job, &jobs, &execution.executor.ledger.cache)
+            });
             let remainder = match job {
                 Job::Operations(job) => execution.add_operations(job).map(Job::Operations),
                 Job::Claims(job) => execution.add_claims(job).map(Job::Claims),
@@ -331,25 +337,4 @@ impl Execution<'_> {
         self.executor.draft.status.has_work |= height == self.executor.draft.content.height;
         self.replies.push((height, reply));
     }
-}
-
-/// Looks up each operation's transfer id, and the balances that it debits, on several cores. Claims
-/// are left out, because their source's budget may defer them many times.
-fn prefetch_operations(
-    jobs: &mut VecDeque<VerifiedJob>,
-    view: &AppliedView,
-    ledger: &mut DraftLedger,
-) {
-    let groups = Vec::from_iter(jobs.iter_mut().filter_map(|job| match job {
-        Job::Operations(job) => Some(job.operations.as_mut_slice()),
-        Job::Claims(_) => None,
-    }));
-    let cost = LOOKUP_COST * groups.iter().map(|group| group.len() as u32).sum();
-    let rows = map_computations(cost, groups, |operations| {
-        for operation in operations.iter_mut().flatten() {
-            operation.applied_match = view.find_operation(operation);
-        }
-        ledger.cache.read_missing(&view.store, iterate_debited_keys(operations))
-    });
-    ledger.cache.set_prefetched(rows.into_iter().flatten().collect());
 }
