@@ -70,6 +70,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Outflow limits and a replaced authority](protocol/outflow-limits.md)
 - [Making a final error final](protocol/refusals.md)
 - [The latency of a registry change](protocol/registry-changes.md)
+- [Merkle maps stored in pages](protocol/merkle-map-pages.md)
 - [Wallet signatures in eight lanes](protocol/signatures.md)
 - [Checkpoint time after an outage](protocol/time.md)
 - [The speed of `verify_witness`](protocol/witness-speed.md)
@@ -80,11 +81,13 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Batching on the host's load](chain/batching-on-host-load.md)
 - [One batching policy](chain/batching-policy.md)
 - [A busy chain's serial epochs, and the disk at 200,000 transfers a second](chain/busy-chain.md)
+- [The stages of a chain with 4,000 peers](chain/busy-chain-stages.md)
 - [One chain at hundreds of thousands of transfers a second](chain/chain-throughput.md)
 - [Compact history](chain/compact-history.md)
 - [Stopping the chain that fills a disk](chain/disk-guard.md)
 - [Writing less to a disk that slows down](chain/disk-writes.md)
 - [The epoch store](chain/epoch-store.md)
+- [First touches of memory in a busy replica](chain/fresh-pages.md)
 - [Indexing history by wallet without slowing settlement](chain/history-index.md)
 - [Reads across roles](chain/linearizable-reads.md)
 - [The object store](chain/object-store.md)

@@ -62,3 +62,16 @@ quarter of that. It was not built: a sequencer refuses such a client after 10,00
 - The fuzz target `signatures` ran 506,260 inputs under libFuzzer with no disagreement.
 - A model that did not write the code reviewed it line by line: the bounds of limbs and columns, the canonical form, roots and signs,
   the digits' bias, the padding lanes and the `unsafe` blocks. It found no defect.
+
+## Without AVX-512
+
+On hosts without IFMA, signatures were half of a busy source's profile. The curve's code is now generic over its field, and a second field runs in
+eight lanes of AVX2. The same tests compare both with big integers and with the library. The fuzzer's run and the review above predate it.
+
+| µs a signature in a batch of 1,024, on a busy machine | Range of the runs |
+|---|---|
+| `ed25519-zebra` with its AVX2 backend | 21.5 to 24.5 |
+| Eight lanes of AVX2 | 10.8 to 13.5 |
+| Eight lanes of AVX-512 | 3.2 to 3.8 |
+
+AVX2 breaks even between 20 and 50 signatures, so batches under 32 stay with the library. Squaring between two buffers gained nothing.
