@@ -1,5 +1,6 @@
 // Roots and multiproofs of the RFC 6962 Merkle log.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { checkProof } from "../error.js";
 import { Domain, hashParts } from "./hashes.js";
@@ -8,6 +9,27 @@ import { checkBytes, HASH_BYTES } from "./values.js";
 export interface IndexedLeaf {
   index: bigint;
   hash: Uint8Array;
+}
+
+/** By depth, the last node of a single leaf's proof. Adjacent leaves share most of their paths. */
+const lastPathNodes: { left: Uint8Array; right: Uint8Array; hash: Uint8Array }[] = [];
+
+function hashNode(left: Uint8Array, right: Uint8Array): Uint8Array {
+  return hashParts(Domain.logNode, left, right);
+}
+
+function hashPathNode(depth: number, left: Uint8Array, right: Uint8Array): Uint8Array {
+  let node = lastPathNodes[depth];
+  if (!node || !equalBytes(node.left, left) || !equalBytes(node.right, right)) {
+    // Copies, because the caller owns the proof's bytes.
+    const hash = hashNode(left, right);
+    node = lastPathNodes[depth] = {
+      left: new Uint8Array(left),
+      right: new Uint8Array(right),
+      hash,
+    };
+  }
+  return node.hash;
 }
 
 /** Returns the root of the log that holds exactly `hashes`. */
@@ -33,7 +55,7 @@ export function computeRootFromProof(
   );
   let leafOffset = 0;
   let proofOffset = 0;
-  function foldSubtree(start: bigint, end: bigint): Uint8Array {
+  function foldSubtree(start: bigint, end: bigint, depth: number): Uint8Array {
     const leaf = leaves[leafOffset];
     if (!leaf || leaf.index >= end) {
       const hash = proof[proofOffset++];
@@ -46,10 +68,11 @@ export function computeRootFromProof(
     }
     let leftSize = 1n;
     while (2n * leftSize < end - start) leftSize *= 2n;
-    const left = foldSubtree(start, start + leftSize);
-    return hashParts(Domain.logNode, left, foldSubtree(start + leftSize, end));
+    const left = foldSubtree(start, start + leftSize, depth + 1);
+    const right = foldSubtree(start + leftSize, end, depth + 1);
+    return leaves.length === 1 ? hashPathNode(depth, left, right) : hashNode(left, right);
   }
-  const root = foldSubtree(0n, size);
+  const root = foldSubtree(0n, size, 0);
   checkProof(proofOffset === proof.length, "a Merkle proof has unused hashes");
-  return root;
+  return new Uint8Array(root);
 }

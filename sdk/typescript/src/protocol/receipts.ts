@@ -147,10 +147,19 @@ export function verifyOperationReceipt(
 
 /** Throws `VERIFICATION_FAILED` unless `encoded` proves the credit of the exit that it returns. */
 export function verifyClaimReceipt(registry: Registry, encoded: Uint8Array): ClaimReceipt {
+  return verifyCreditLeaf(registry, encoded, hashExit);
+}
+
+/** `hashLeafOf` gets the receipt's exit, and the bytes that start with its encoding. */
+function verifyCreditLeaf(
+  registry: Registry,
+  encoded: Uint8Array,
+  hashLeafOf: (exit: Exit, body: Uint8Array) => Uint8Array,
+): ClaimReceipt {
   const { certificate, body } = registry.verifyReceiptCertificate(encoded);
   const { exit, claimIndex, proof } = decodeValue(claimReceiptBodyCoder, body);
   const { header } = certificate;
-  const leaf = { index: BigInt(claimIndex), hash: hashExit(exit) };
+  const leaf = { index: BigInt(claimIndex), hash: hashLeafOf(exit, body) };
   checkRoot(computeRootFromProof(BigInt(header.claimCount), [leaf], proof), header, "claimRoot");
   return { encoded, certificate, exit };
 }
@@ -162,14 +171,12 @@ export function verifyCreditOfExit(
   encodedExit: Uint8Array,
 ): ClaimReceipt {
   checkProof(encoded !== undefined, "the claim receipt is missing");
-  const credit = verifyClaimReceipt(registry, encoded);
-  // The body of a claim receipt starts with its exit.
-  const { body } = registry.verifyReceiptCertificate(encoded);
-  checkProof(
-    equalBytes(body.subarray(0, encodedExit.length), encodedExit) &&
-      credit.certificate.header.chain === credit.exit.destination,
-    "the credit is of another exit; a recovery may have voided the receipt",
-  );
+  const reason = "the credit is of another exit; a recovery may have voided the receipt";
+  const credit = verifyCreditLeaf(registry, encoded, (_, body) => {
+    checkProof(equalBytes(body.subarray(0, encodedExit.length), encodedExit), reason);
+    return hashLeaf(Domain.exit, encodedExit);
+  });
+  checkProof(credit.certificate.header.chain === credit.exit.destination, reason);
   return credit;
 }
 
