@@ -5,7 +5,14 @@ from collections import defaultdict
 
 from harness import protocol
 from harness.protocol import Operation
-from history_checker.check_writes import RECORDED_CODES, REJECTION_CODES, Attempt, expand_results, list_attempts
+from history_checker.check_writes import (
+    RECORDED_CODES,
+    REJECTION_CODES,
+    Attempt,
+    decode_operation,
+    expand_results,
+    list_attempts,
+)
 from history_checker.ledger import verify_signature
 from history_checker.observations import Observations
 
@@ -99,6 +106,16 @@ def check_final_errors(seen: Observations) -> None:
         if code == "INVALID_DESTINATION" and all(output.destination in other_chains for output in operation.outputs):
             promise = "reopened_chain"
         seen.expect(promise, is_justified, call, "got", code, "without its cause, for", operation.outputs[:3])
+
+
+def check_sequences(seen: Observations) -> None:
+    """Each call of such operations starts with the first that has no answer, so none may overtake another."""
+    ranks = {key: rank for rank, key in enumerate(seen.ledger.executions)}
+    for call in seen.history.calls:
+        if "is_sequence" in call.context:
+            keys = [decode_operation(encoded).key for encoded in call.context["operations"]]
+            order = [ranks[key] for key in keys if key in ranks]
+            seen.expect("call_order", order == sorted(order), call, "executed in the order", order)
 
 
 def check_batches(seen: Observations) -> None:

@@ -34,6 +34,7 @@ CHECKS = (
     check_listings.check_searches,
     check_final_errors.check_final_errors,
     check_final_errors.check_batches,
+    check_final_errors.check_sequences,
     check_lookups.check_operation_reads,
     check_lookups.check_batch_receipts,
     check_lookups.check_balance_pages,

@@ -50,6 +50,7 @@ class ExtendedWorkload(Workload):
             self._wait_for_transfers: 4,
             self._wait_for_credits: 4,
             self._send_expired_batch: 2,
+            self._send_sequence: 4,
         }
 
     async def _submit_and_wait(self) -> None:
@@ -89,6 +90,21 @@ class ExtendedWorkload(Workload):
         request = {"operations": [{"encoded": text} for text in encoded], "timeoutMs": 0}
         target = self.client.choose_gateway()
         await self.client.call(target, "SubmitBatch", request, operations=encoded, has_no_time=True)
+
+    async def _send_sequence(self) -> None:
+        """Sends one wallet's operations in several calls at once, which may expire, be shed or be merged."""
+        wallet, chain = self._choose_sender()
+        count = 1100 if self.random.random() < 0.02 else self.random.randint(2, 12)  # The larger call has two jobs.
+        modes = self.random.choices([AUTOMATIC, ""], k=count)
+        operations = [self._sign_outputs(wallet, chain, [self._build_output(chain, mode)]) for mode in modes]
+        prefixes = [operations[: self.random.randint(1, count)] for _ in range(2)]
+        await asyncio.gather(
+            *(
+                self._submit_batch_once(prefix, {"timeoutMs": self.random.choice([1, 3, 20])}, is_sequence=True)
+                for prefix in prefixes
+            ),
+            self.submit_batch(operations, is_sequence=True),
+        )
 
     def _create_wallet(self) -> Wallet:
         wallet = Wallet(self.random.randbytes(32))

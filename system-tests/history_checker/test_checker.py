@@ -87,7 +87,8 @@ class DoctoredHistoryTest(unittest.TestCase):
 
     def test_overdraft(self) -> None:
         operations = self.find_busy_epoch().operations
-        operations[0] = replace(operations[0], outputs=(operations[0].outputs[0]._replace(amount=2 * 10**24),))
+        outputs = (operations[0].outputs[0]._replace(amount=2 * 10**24),)
+        operations[0] = replace(operations[0], outputs=outputs, is_issue=False)
         report, _ = check_history(self.history, self.epochs)
         self.assertIn("is negative", report.violations["solvency"][0])
 
@@ -262,6 +263,11 @@ class DoctoredHistoryTest(unittest.TestCase):
                 error = {"code": "INSUFFICIENT_BALANCE", "retriable": False}
                 response["results"][-1] = {"id": response["results"][-1]["id"], "error": error}
         self.assert_violation("batch_order")
+
+    def test_overtaken_operation(self) -> None:
+        calls = (call for call in self.history.calls if "is_sequence" in call.context)
+        next(call for call in calls if len(call.context["operations"]) > 1).context["operations"].reverse()
+        self.assert_violation("call_order")
 
     def test_swapped_shared_receipts(self) -> None:
         responses = self.history.select_responses("SubmitBatch", "SubmitStream")
