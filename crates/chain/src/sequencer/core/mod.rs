@@ -178,7 +178,7 @@ impl Core {
             self.closed_batch = Some(ClosedBatch::Verifying { end: self.get_next_chunk() });
         }
         actions.extend(self.start_execution(now).map(Action::Execute));
-        self.work_limit.set_busy(self.has_work_in_flight(), now);
+        self.work_limit.set_busy(self.has_work_in_flight(), self.is_computing(), now);
         if let Some(time) = self.get_close_time()
             && self.timer.replace(time) != Some(time)
         {
@@ -271,10 +271,12 @@ impl Core {
         deadline.into_iter().chain(seal_time).min().filter(|_| self.closed_batch.is_none())
     }
 
+    fn is_computing(&self) -> bool {
+        !self.chunks.is_empty() || self.executor.is_none()
+    }
+
     fn has_work_in_flight(&self) -> bool {
-        !self.chunks.is_empty()
-            || self.executor.is_none()
-            || self.pipeline.get_depth().uncertified_count > 0
+        self.is_computing() || self.pipeline.get_depth().uncertified_count > 0
     }
 
     /// Returns how much the stages behind the intake can take. The draft counts only behind another
