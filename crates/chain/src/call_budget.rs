@@ -3,11 +3,10 @@
 //! A call is charged before it waits for anything. The transport stops reading all of a gateway's
 //! calls once its own budget is full, so this one is smaller, and refuses instead.
 
-use std::collections::BTreeMap;
-
 use buttonwood_messages::chain::{ChainService, ClientId};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_transport::Service;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 
 /// A request takes about this many times its encoding, once it is decoded, verified and has receipts.
@@ -23,7 +22,7 @@ pub struct CallBudget(Mutex<Usage>);
 struct Usage {
     total_bytes: usize,
     /// Holds only nonzero counts.
-    client_bytes: BTreeMap<ClientId, usize>,
+    client_bytes: HashMap<ClientId, usize>,
 }
 
 /// Counts its bytes until it is dropped.

@@ -4,29 +4,35 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use buttonwood_messages::call_batch::{CallBatch, ReplySink};
 use buttonwood_messages::chain::{
-    CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientRequest, ReplicaStatus,
+    CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, ReplicaStatus,
 };
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_metrics::{Monitored, Scrape};
-use buttonwood_protocol::{ChainId, measure_encoding};
+use buttonwood_protocol::{ChainId, decode, measure_encoding};
 use buttonwood_replication::Role;
 use buttonwood_runtime::BoxFuture;
 use buttonwood_transport::serve_rpc;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::call_budget::CallBudget;
+use crate::call_budget::{CallBudget, CallCharge};
 use crate::chain::Chain;
 use crate::health::check_sequencer_readiness;
 use crate::leadership::Phase;
 use crate::metrics::collect_metrics;
+use crate::sequencer::Sequencer;
 use crate::service::Call;
 
 /// How long a call waits for a new leader to start its sequencer.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Leaves the answer time to reach a caller that waits for `CALL_TIMEOUT`.
 const ANSWER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_sub(Duration::from_millis(500));
+/// A smaller batch of reads takes this thread less time than its changes of thread would.
+const MIN_OFFLOADED_READS: usize = 8;
+/// With fewer, each change of thread would wait for a CPU.
+const MIN_SPARE_CORES: f32 = 1.0;
 
 #[derive(Clone)]
 pub struct ChainHandle {
@@ -35,6 +41,16 @@ pub struct ChainHandle {
     pub(crate) call_budget: Arc<CallBudget>,
     /// Apart from `call_budget`, so that waits for a stalled source refuse no operation.
     pub(crate) wait_budget: Arc<CallBudget>,
+}
+
+/// A gateway's batch has only reads, only waits, or only operations and claims.
+fn is_large_read_batch(batch: &CallBatch) -> bool {
+    use ChainRequest::*;
+    batch.calls.len() >= MIN_OFFLOADED_READS
+        && !matches!(
+            decode(&batch.calls[0].request),
+            Ok(SubmitPacked(_) | SubmitOperations(_) | SubmitClaim(_) | WaitForCredits(_)) | Err(_)
+        )
 }
 
 pub(crate) fn get_leader(role: &Role) -> Option<u8> {
@@ -102,9 +118,7 @@ impl ChainHandle {
         if let ChainRequest::GetReplicaStatus(_) = request {
             return Ok(ChainReply::GetReplicaStatus(self.get_status().await));
         }
-        let is_wait = matches!(request, ChainRequest::WaitForCredits(_));
-        let budget = if is_wait { &self.wait_budget } else { &self.call_budget };
-        let _charge = budget.charge_call(client, measure_encoding(&request))?;
+        let _charge = self.charge_call(client, &request)?;
         let mut phases = self.phase.clone();
         let recovered = phases.wait_for(|phase| !matches!(phase, Phase::Recovering));
         drop(tokio::time::timeout(RECOVERY_TIMEOUT, recovered).await);
@@ -123,13 +137,82 @@ impl ChainHandle {
             }
         };
         let call = Call { sequencer: &sequencer, epochs: &sequencer.epochs, client, deadline };
+        self.run_in_phase(phases, call.answer_request(request)).await
+    }
+
+    fn charge_call(
+        &self,
+        client: ClientId,
+        request: &ChainRequest,
+    ) -> Result<CallCharge<'_>, ApiError> {
+        let is_wait = matches!(request, ChainRequest::WaitForCredits(_));
+        let budget = if is_wait { &self.wait_budget } else { &self.call_budget };
+        budget.charge_call(client, measure_encoding(request))
+    }
+
+    /// Cancels `answer` once the phase that `phases` has seen ends, or the caller's time.
+    async fn run_in_phase(
+        &self,
+        mut phases: watch::Receiver<Phase>,
+        answer: impl Future<Output = Result<ChainReply, ApiError>>,
+    ) -> Result<ChainReply, ApiError> {
         tokio::select! {
             biased;
             _ = phases.changed() => Err(self.report_role()),
-            reply = tokio::time::timeout(ANSWER_TIMEOUT, call.answer_request(request)) => {
+            reply = tokio::time::timeout(ANSWER_TIMEOUT, answer) => {
                 reply.unwrap_or_else(|_| Err(self.report_stall("did not certify the answer in time")))
             }
         }
+    }
+
+    /// The calls of a sequencer's batch share their timer and their watch of the term.
+    async fn answer_batch(&self, mut batch: CallBatch) -> Result<ChainReply, ApiError> {
+        let mut phases = self.phase.clone();
+        let phase = phases.borrow_and_update().clone();
+        let Phase::Sequencing(sequencer) = phase else {
+            let answer_call = |call, deadline| self.answer_call(call, deadline);
+            return Box::pin(crate::answer_batch(batch, answer_call)).await;
+        };
+        let host = self.chain.context.get_host();
+        let reply = if is_large_read_batch(&batch) && host.get_load().spare_cores >= MIN_SPARE_CORES
+        {
+            // A poll on another thread may outlast the phase, and its replies must not.
+            let seen_phases = phases.clone();
+            batch.sink = batch.sink.map(|sink| -> ReplySink {
+                Arc::new(move |reply| matches!(seen_phases.has_changed(), Ok(false)) && sink(reply))
+            });
+            let (handle, reader) = (self.clone(), sequencer.clone());
+            let reads = Box::pin(async move { handle.answer_as_sequencer(&reader, batch).await });
+            self.run_in_phase(phases, sequencer.epochs.read_threads.run_reads(host, reads)).await
+        } else {
+            self.run_in_phase(phases, self.answer_as_sequencer(&sequencer, batch)).await
+        };
+        if reply.is_err() {
+            self.chain.metrics.record_reply(&reply);
+        }
+        reply
+    }
+
+    async fn answer_as_sequencer(
+        &self,
+        sequencer: &Sequencer,
+        batch: CallBatch,
+    ) -> Result<ChainReply, ApiError> {
+        let answer_call = |ClientRequest { client, request }, deadline| async move {
+            let reply = match self.charge_call(client, &request) {
+                _ if matches!(request, ChainRequest::GetReplicaStatus(_)) => {
+                    Ok(ChainReply::GetReplicaStatus(Box::pin(self.get_status()).await))
+                }
+                Ok(_charge) => {
+                    let call = Call { sequencer, epochs: &sequencer.epochs, client, deadline };
+                    call.answer_request(request).await
+                }
+                Err(error) => Err(error),
+            };
+            self.chain.metrics.record_reply(&reply);
+            reply
+        };
+        crate::answer_batch(batch, answer_call).await
     }
 
     /// Hands over leadership before a planned stop.
@@ -143,12 +226,7 @@ impl ChainHandle {
             let handle = self.clone();
             async move {
                 match call.request {
-                    ChainRequest::CallBatch(batch) => {
-                        crate::answer_batch(batch, |call, deadline| {
-                            handle.answer_call(call, deadline)
-                        })
-                        .await
-                    }
+                    ChainRequest::CallBatch(batch) => handle.answer_batch(batch).await,
                     _ => Box::pin(handle.answer_call(call, Instant::now() + CALL_TIMEOUT)).await,
                 }
             }

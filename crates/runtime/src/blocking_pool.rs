@@ -89,7 +89,9 @@ impl BlockingPool {
         }
     }
 
-    fn run_thread(&self, runtime: &Handle) {
+    fn run_thread(self: &Arc<Self>, runtime: &Handle) {
+        // A job may poll a future that has blocking work of its own.
+        self.attach_thread();
         let (_context, mut state) = (runtime.enter(), self.state.lock());
         loop {
             while run_next_job(&mut state) {}

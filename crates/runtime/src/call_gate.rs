@@ -5,6 +5,8 @@
 //! through that queue, and the others wait here. Each class of call has its own share of a round, and
 //! within it clients take turns, so a flood delays mostly its own calls.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::yield_now;
@@ -29,6 +31,9 @@ pub enum CallClass {
 struct ClassGate {
     turns: FairSemaphore,
     ungated_cost: Mutex<RateLimiter>,
+    calls_per_round: u64,
+    /// What passes at once because the latest call has passed a round with none behind it.
+    spare_cost: AtomicU64,
 }
 
 /// Indexed by [`CallClass`]. Its user bounds the calls that wait.
@@ -56,23 +61,46 @@ impl CallGate {
             };
             let limiter =
                 RateLimiter::new(UNGATED_COST_PER_SECOND, UNGATED_COST_BURST, Instant::now());
-            ClassGate { turns: FairSemaphore::new(limits), ungated_cost: Mutex::new(limiter) }
+            ClassGate {
+                turns: FairSemaphore::new(limits),
+                ungated_cost: Mutex::new(limiter),
+                calls_per_round: permit_count as u64,
+                spare_cost: AtomicU64::new(0),
+            }
         }))
+    }
+
+    /// Returns whether a call passes without [`Self::wait_for_turn`].
+    pub fn try_take_turn(&self, class: CallClass, client: u64, cost: u64) -> bool {
+        let ClassGate { turns, ungated_cost, spare_cost, .. } = &self.0[class as usize];
+        let subtract_cost = |spare: u64| spare.checked_sub(cost);
+        !turns.has_jobs(client)
+            && !has_overflowed_tasks()
+            && (spare_cost
+                .fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_cost)
+                .is_ok()
+                || ungated_cost.lock().try_take(cost, Instant::now()))
     }
 
     /// A `cost` of 1 is a small call. On one thread, a client's calls of a class return in order.
     pub async fn wait_for_turn(&self, class: CallClass, client: u64, cost: u64) {
-        let ClassGate { turns, ungated_cost } = &self.0[class as usize];
-        if !turns.has_jobs(client)
-            && !has_overflowed_tasks()
-            && ungated_cost.lock().try_take(cost, Instant::now())
-        {
-            return;
+        if !self.try_take_turn(class, client, cost) {
+            // Boxed, because most calls pass at once.
+            Box::pin(self.0[class as usize].wait_for_round(client, cost)).await;
         }
-        let _permit = turns.acquire_permit(client, cost).await;
+    }
+}
+
+impl ClassGate {
+    async fn wait_for_round(&self, client: u64, cost: u64) {
+        let permit = self.turns.acquire_permit(client, cost).await;
         yield_now().await;
         for _ in (0..MAX_EXTRA_YIELDS).take_while(|_| has_overflowed_tasks()) {
             yield_now().await;
+        }
+        drop(permit);
+        if self.turns.is_idle() {
+            self.spare_cost.store(self.calls_per_round, Ordering::Relaxed);
         }
     }
 }

@@ -42,6 +42,11 @@ impl FairSemaphore {
         self.0.lock().has_jobs(party)
     }
 
+    /// Returns whether no party holds a permit or waits for one.
+    pub fn is_idle(&self) -> bool {
+        self.0.lock().is_idle()
+    }
+
     fn deliver_permits(&self) {
         loop {
             let Some((job, sender)) = self.0.lock().start_job() else { return };

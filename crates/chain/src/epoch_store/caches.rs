@@ -35,7 +35,7 @@ pub struct Load {
     pub client_turn: Arc<OnceCell<()>>,
 }
 
-fn join_entry<K: Ord, T: Default>(entries: &mut BTreeMap<K, Weak<T>>, key: K) -> Arc<T> {
+pub fn join_entry<K: Ord, T: Default>(entries: &mut BTreeMap<K, Weak<T>>, key: K) -> Arc<T> {
     entries.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
         if entries.len().is_power_of_two() {
             entries.retain(|_, entry| entry.strong_count() > 0);

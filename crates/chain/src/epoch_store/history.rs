@@ -60,7 +60,9 @@ impl EpochStore {
     /// Keeps a newly certified epoch in memory for a while, and wakes the waits for its credits.
     pub fn add_certified(&self, epoch: Arc<Epoch>, certificate: Arc<Certificate>) {
         self.credit_waits.report_credits(certificate.header.height, &epoch.executed.credits);
+        let height = certificate.header.height;
         self.caches.lock().add_recent_epoch((epoch, certificate));
+        self.height_waits.report_height(height);
     }
 
     /// Waits until the epoch at `height` is certified, and lets `read` take about `item_count` items

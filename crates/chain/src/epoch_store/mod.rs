@@ -7,11 +7,13 @@ mod cold_reads;
 mod credit_waits;
 mod entries;
 mod exit_history;
+mod height_waits;
 mod history;
 mod item_cache;
 mod migration;
 mod operation_search;
 mod queue;
+mod read_threads;
 mod recent_epochs;
 
 use std::sync::{Arc, OnceLock};
@@ -28,7 +30,10 @@ use tokio::sync::watch;
 use self::caches::Caches;
 use self::cold_reads::ColdReadLimits;
 use self::credit_waits::CreditWaits;
+use self::height_waits::HeightWaits;
 use self::queue::ReadQueue;
+use self::read_threads::ReadThreads;
+pub use self::read_threads::is_on_read_thread;
 use crate::certification::Certification;
 use crate::chain::Chain;
 use crate::state::{ChainMachine, ChainSnapshot, report_read_failure};
@@ -55,7 +60,9 @@ pub struct EpochStore {
     bulk_reads: FairSemaphore,
     cold_read_limits: OnceLock<Box<ColdReadLimits>>,
     caches: Mutex<Caches>,
+    height_waits: HeightWaits,
     pub credit_waits: CreditWaits,
+    pub read_threads: ReadThreads,
 }
 
 impl EpochStore {
@@ -85,7 +92,9 @@ impl EpochStore {
             bulk_reads,
             cold_read_limits,
             caches,
+            height_waits: HeightWaits::default(),
             credit_waits: CreditWaits::default(),
+            read_threads: ReadThreads::new(),
         })
     }
 
@@ -98,15 +107,20 @@ impl EpochStore {
     }
 
     pub async fn wait_until_certified(&self, height: Height) {
-        let is_certified = |state: &Certification| state.get_certified_height() >= height;
-        if self.certification.clone().wait_for(is_certified).await.is_err() {
-            // The term has ended, which cancels the caller.
-            std::future::pending().await
+        if self.get_certified_height() < height {
+            let signal = self.height_waits.register_height(height);
+            // Read again, so that the certificate is in one of the two. The term's end cancels the caller.
+            if self.get_certified_height() < height {
+                signal.wait().await;
+            }
         }
     }
 
     /// [`Self::wait_until_certified`] for a read, which fails at once while the hub refuses the chain.
     pub async fn wait_until_readable(&self, height: Height) -> Result<(), ApiError> {
+        if self.get_certified_height() >= height {
+            return Ok(());
+        }
         let mut refusal = self.refusal.clone();
         tokio::select! {
             biased;

@@ -20,6 +20,8 @@ use tokio::time::Instant;
 /// The most that a read in the short lane costs, and the cost at which a batch is full.
 const BATCH_COST: Duration = Duration::from_millis(1);
 const MAX_BATCH_COST: Duration = Duration::from_millis(100);
+/// A read's cost is its worst case, so a batch of short reads may have this many times more.
+const MAX_SPEEDUP: f64 = 8.0;
 /// The further batches that the short lane runs at once for a backlog, each on a spare core.
 const EXTRA_SHORT_BATCHES: usize = 5;
 /// In microseconds.
@@ -130,7 +132,7 @@ impl<S: Send + Sync + 'static> Lane<S> {
         host: Host,
         capture_snapshot: impl Fn() -> F,
     ) {
-        let mut wait_time = Duration::ZERO;
+        let mut max_cost = BATCH_COST;
         loop {
             if is_extra {
                 self.has_backlog.notified().await;
@@ -138,7 +140,8 @@ impl<S: Send + Sync + 'static> Lane<S> {
             // A busy chain holds its lock for a whole epoch, and on a busy host each change of thread
             // waits for a CPU. The batch grows with the last wait, so that waiting takes at most half
             // of the lane's time.
-            let batch = self.take_batch(wait_time.clamp(BATCH_COST, MAX_BATCH_COST));
+            let batch = self.take_batch(max_cost);
+            let cost: Duration = batch.iter().map(|read| read.cost).sum();
             if batch.is_empty() {
                 if !is_extra {
                     self.has_reads.notified().await;
@@ -158,7 +161,11 @@ impl<S: Send + Sync + 'static> Lane<S> {
                 started_at.elapsed()
             });
             let run_time = run_time.await;
-            wait_time = started_at.elapsed().saturating_sub(run_time);
+            let wait_time = started_at.elapsed().saturating_sub(run_time);
+            let speedup = cost
+                .div_duration_f64(run_time.max(Duration::from_nanos(1)))
+                .clamp(1.0, MAX_SPEEDUP);
+            max_cost = wait_time.clamp(BATCH_COST.mul_f64(speedup), MAX_BATCH_COST);
         }
     }
 

@@ -97,6 +97,10 @@ impl<T> Scheduler<T> {
         self.parties.contains_key(&party)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.parties.is_empty()
+    }
+
     fn has_capacity(&self, job: Job) -> bool {
         let load = self.parties.get(&job.party);
         let party_cost = load.map_or(0, |load| load.cost) + job.cost;
