@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::GatewaySettings;
+use crate::polling::RecentPolls;
 
 /// The calls of one `CallKind` that one client has at one chain at a time. All clients' calls share a
 /// connection and a thread there, so a client's further calls wait here.
@@ -42,6 +43,7 @@ struct Shared {
     settings: GatewaySettings,
     usage: Mutex<Usage>,
     refusals: LabeledCounter,
+    recent_polls: RecentPolls,
 }
 
 #[derive(Default)]
@@ -128,7 +130,8 @@ pub(crate) struct Permit {
 impl Admission {
     pub fn new(settings: GatewaySettings) -> Self {
         let refusals = LabeledCounter::new("limit", &["max_items"]);
-        Self(Arc::new(Shared { settings, usage: Mutex::default(), refusals }))
+        let (usage, recent_polls) = Default::default();
+        Self(Arc::new(Shared { settings, usage, refusals, recent_polls }))
     }
 
     pub fn get_settings(&self) -> &GatewaySettings {
@@ -138,6 +141,10 @@ impl Admission {
     /// Counts the refusals of all the server's limits, by the limit's name.
     pub fn get_refusals(&self) -> &LabeledCounter {
         &self.0.refusals
+    }
+
+    pub fn get_recent_polls(&self) -> &RecentPolls {
+        &self.0.recent_polls
     }
 
     /// Returns the items in flight, and those ever admitted.

@@ -32,6 +32,8 @@ const MAX_FAST_CHAIN_BATCH_COUNT: u64 = 9;
 const EXTRA_SPACING_PER_BATCH: Duration = Duration::from_millis(12);
 /// On a busy host, a chain gets at most this many batches of writes, and of waits, in an epoch interval.
 const BATCHES_PER_EPOCH_INTERVAL: u32 = 4;
+/// Behind an unanswered batch of reads. Each one costs its sequencer a round trip to a follower.
+const READ_SPACING: Duration = Duration::from_millis(4);
 /// A batch of this size, about 512 withdrawals, leaves at once, so that spacing never limits throughput.
 const FULL_BATCH_BYTES: usize = 96 << 10;
 
@@ -115,11 +117,11 @@ impl Lane {
     }
 
     fn get_max_spacing(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::Writes => 100,
-            Self::Reads => 4,
-            Self::Waits => 50,
-        })
+        match self {
+            Self::Writes => Duration::from_millis(100),
+            Self::Reads => READ_SPACING,
+            Self::Waits => Duration::from_millis(50),
+        }
     }
 }
 
@@ -186,8 +188,11 @@ impl Route {
         let count_beyond = |limit| count.saturating_sub(limit).min(u16::MAX.into()) as u32;
         let spacing = SPACING_PER_BATCH * count_beyond(UNSPACED_BATCH_COUNT)
             + EXTRA_SPACING_PER_BATCH * count_beyond(MAX_FAST_CHAIN_BATCH_COUNT);
-        let is_paced = lane != Lane::Reads && count > 0;
-        let min_spacing = epoch_interval * u32::from(is_paced) / BATCHES_PER_EPOCH_INTERVAL;
+        let min_spacing = match lane {
+            _ if count == 0 => Duration::ZERO,
+            Lane::Reads => READ_SPACING,
+            Lane::Writes | Lane::Waits => epoch_interval / BATCHES_PER_EPOCH_INTERVAL,
+        };
         spacing.max(min_spacing).min(lane.get_max_spacing())
     }
 
@@ -329,8 +334,7 @@ impl ChainStreams {
     fn queue_call(&self, key: RouteKey, call: QueuedCall) -> watch::Receiver<()> {
         let (byte_count, now) = (measure_encoding(&call.call), Instant::now());
         let gateway = self.get_gateway();
-        let host = gateway.backend.get_hub_context().map(|context| context.get_host());
-        let epoch_interval = host.map_or(Duration::ZERO, |host| host.get_load().epoch_interval);
+        let epoch_interval = gateway.get_epoch_interval();
         let mut routes = self.routes.lock();
         let route = routes.entry(key).or_insert_with(|| Route::new(now));
         let (interest, scheduled) = route.add_call(key.1, (call, byte_count), epoch_interval, now);
@@ -389,12 +393,12 @@ mod tests {
     }
 
     #[test]
-    fn busy_host_spaces_writes_and_waits_but_no_read_and_no_first_batch() {
+    fn busy_host_spaces_writes_and_waits_more_than_reads_and_no_first_batch() {
         let cases = [(1, Lane::Writes), (1, Lane::Waits), (1, Lane::Reads), (0, Lane::Writes)];
         let spacings_ms = cases.map(|(count, lane)| {
             build_route(count).compute_spacing(lane, Duration::from_millis(160)).as_millis()
         });
-        assert_eq!(spacings_ms, [40, 40, 0, 0]);
+        assert_eq!(spacings_ms, [40, 40, 4, 0]);
     }
 
     #[test]
