@@ -47,9 +47,8 @@ macro_rules! expose_timeouts {
 
 expose_timeouts!(Operation, SubmitBatchRequest, WaitForSettlementRequest);
 
-/// Returns until when a request that arrives now with `headers` may be queued, or its refusal held. The RPC
-/// layer reads these headers only afterwards, and its parser is private.
-pub(crate) fn compute_queue_deadline(headers: &HeaderMap) -> Instant {
+/// Returns the time that a request's headers give it. The RPC layer's parser is private.
+pub(crate) fn parse_rpc_time(headers: &HeaderMap) -> Option<Duration> {
     let get_text = |name| headers.get(name)?.to_str().ok();
     let parse_grpc_time = |text: &str| {
         let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
@@ -67,7 +66,12 @@ pub(crate) fn compute_queue_deadline(headers: &HeaderMap) -> Instant {
     let rpc_time = get_text("grpc-timeout")
         .and_then(parse_grpc_time)
         .or_else(|| get_text("connect-timeout-ms")?.parse().ok().map(Duration::from_millis));
-    Instant::now() + rpc_time.unwrap_or(MAX_RPC_TIME).min(MAX_RPC_TIME) / 4 * 3
+    rpc_time.map(|time| time.min(MAX_RPC_TIME))
+}
+
+/// Returns until when a request that arrives now may be queued, or its refusal held.
+pub(crate) fn compute_queue_deadline(rpc_time: Option<Duration>) -> Instant {
+    Instant::now() + rpc_time.unwrap_or(MAX_RPC_TIME) / 4 * 3
 }
 
 impl Deadlines {
@@ -112,7 +116,7 @@ mod tests {
         ];
         for (name, value, expected_ms) in cases {
             let headers = HeaderMap::from_iter([(name.parse().unwrap(), value.parse().unwrap())]);
-            let time = compute_queue_deadline(&headers) - Instant::now();
+            let time = compute_queue_deadline(parse_rpc_time(&headers)) - Instant::now();
             assert_eq!(time.as_millis(), expected_ms, "{name}: {value}");
         }
     }

@@ -1,6 +1,7 @@
 //! Handles one HTTP request: admits it, reads its body, and passes it to the explorer or the RPC layer.
 
 use std::convert::Infallible;
+use std::error::Error;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,19 +12,18 @@ use buttonwood_api::{NETWORK_HEADER, convert_connect_error, read_connect_error, 
 use buttonwood_messages::{ApiError, ErrorCode};
 use bytes::{Bytes, BytesMut};
 use connectrpc::{ConnectError, ConnectRpcBody};
-use futures::StreamExt;
-use http_body_util::combinators::UnsyncBoxBody;
+use futures::{FutureExt, StreamExt};
 use http_body_util::{BodyExt, BodyStream, Full, Limited, StreamBody};
-use hyper::body::{Body, Frame, Incoming};
-use hyper::header::{HeaderName, HeaderValue, RETRY_AFTER};
-use hyper::{Request, Response};
+use hyper::body::{Body, Frame};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, ORIGIN, RETRY_AFTER};
+use hyper::{HeaderMap, Method, Request, Response};
 use tokio::time::{Instant, timeout, timeout_at};
-use tower::ServiceExt;
+use tower::{Layer, ServiceExt, service_fn};
 
-use crate::clients::{Client, Peer, Reservation, UploadCharge};
-use crate::deadlines::compute_queue_deadline;
-use crate::response_body::ResponseBody;
-use crate::{ApiServer, explorer};
+use crate::clients::{ByteAccount, Client, Peer, Reservation, UploadCharge};
+use crate::deadlines::{compute_queue_deadline, parse_rpc_time};
+use crate::response_body::{ChunkedBody, ResponseBody};
+use crate::{ApiServer, explorer, unary};
 
 const SUBMIT_STREAM_PATHS: [&str; 2] =
     ["/buttonwood.v1.Buttonwood/SubmitStream", "/buttonwood.v1.Buttonwood/SubmitPacked"];
@@ -39,75 +39,151 @@ const REQUEST_BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// larger one, the connection is closed.
 const MAX_DRAINED_BYTES: usize = 64 << 20;
 
-type Reply = Response<UnsyncBoxBody<Bytes, io::Error>>;
+type Reply = Response<ResponseBody>;
+
+/// The body of a request, over either version of HTTP.
+pub(crate) trait IncomingBody:
+    Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static
+{
+}
+
+impl<B> IncomingBody for B where
+    B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static
+{
+}
+
+/// An admitted request. Its rarer paths are boxed, because each waiting call holds the largest one's memory.
+struct Exchange<'a> {
+    server: &'a ApiServer,
+    client: &'a Client,
+    /// What the response counts toward.
+    account: &'a Arc<ByteAccount>,
+    /// The request's bytes.
+    reservation: Reservation,
+    /// The request's `Content-Type`, which decides the form of an error.
+    content_type: Option<HeaderValue>,
+    rpc_time: Option<Duration>,
+    queue_deadline: Instant,
+}
 
 pub(crate) async fn handle_request(
     server: Arc<ApiServer>,
     peer: Arc<Peer>,
-    mut request: Request<Incoming>,
-) -> Result<Reply, Infallible> {
+    request: Request<impl IncomingBody>,
+) -> Reply {
+    // No browser has sent such a request, and no cache stores its response.
+    if request.method() == Method::POST && !request.headers().contains_key(ORIGIN) {
+        return answer_request(&server, &peer, request).await;
+    }
+    let answer = |request| answer_request(&server, &peer, request).map(Ok::<_, Infallible>);
+    let Ok(response) = Box::pin(server.cors.layer(service_fn(answer)).oneshot(request)).await;
+    response
+}
+
+async fn answer_request(
+    server: &ApiServer,
+    peer: &Peer,
+    request: Request<impl IncomingBody>,
+) -> Reply {
     server.metrics.request_count.inc();
-    let headers = request.headers().clone();
-    let build_refusal = |error: ConnectError| error.into_http_response(&headers);
-    let client = match peer.admit_request(&headers) {
-        Ok(client) => {
-            Client { credential: server.gateway.access.read_credential(&headers), ..client }
-        }
+    // A copy, because a slice would keep the connection's buffer.
+    let content_type = request.headers().get(CONTENT_TYPE);
+    let content_type = content_type.and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
+    let client = &match peer.admit_request(request.headers()) {
+        Ok(client) => Client {
+            credential: server.gateway.access.read_credential(request.headers()),
+            ..client
+        },
         Err(error) => {
             server.count_refusal("requests_per_second_per_client");
-            return Ok(build_refusal(to_connect_error(error.into()))
-                .map(|body| body.map_err(io::Error::other).boxed_unsync()));
+            return build_error(to_connect_error(error.into()), content_type, None);
         }
     };
     let is_among = |methods: [&str; 2]| methods.iter().any(|it| request.uri().path().ends_with(it));
     let is_subscription = is_among(SUBSCRIPTION_METHODS);
     let is_stream = is_subscription || is_among(OTHER_STREAM_METHODS);
     let account = if is_subscription { &client.subscription_bytes } else { &client.response_bytes };
-    let track_body = |body| ResponseBody::new(body, account.clone()).boxed_unsync();
-    if let Some(page) =
-        explorer::serve_request(&server, request.method(), request.uri().path(), client.credential)
-            .await
+    if request.method() != Method::POST
+        && let Some(page) = Box::pin(explorer::serve_request(
+            server,
+            request.method(),
+            request.uri().path(),
+            client.credential,
+        ))
+        .await
     {
-        return Ok(page.map(|body| track_body(Full::new(body).boxed_unsync())));
+        return page.map(|body| ResponseBody::from_bytes(body, None, account));
     }
-    request.extensions_mut().insert(client.clone());
-    let mut reservation = Reservation::new(&client.request_bytes);
-    let check_account =
-        || account.check_limit().inspect_err(|_| server.count_refusal("buffered_bytes"));
-    let queue_deadline = compute_queue_deadline(&headers);
-    let call = async {
-        check_network(&server, &request)?;
-        check_account()?;
-        let response =
-            call_rpc(&server, &client, request, queue_deadline, &mut reservation).await?;
-        // Calls that started together may all have large responses.
-        check_account().map(|()| response)
+    let rpc_time = parse_rpc_time(request.headers());
+    let (reservation, queue_deadline) =
+        (Reservation::new(&client.request_bytes), compute_queue_deadline(rpc_time));
+    let mut exchange =
+        Exchange { server, client, account, reservation, content_type, rpc_time, queue_deadline };
+    let result = exchange.call_rpc(request).await;
+    let content_type = exchange.content_type.take();
+    drop(exchange);
+    // A held refusal is not yet encoded, and so takes little memory.
+    let is_refusal = match &result {
+        Ok(response) => response.headers().contains_key(RETRY_AFTER),
+        Err(Failure::Refused(error)) => error.retry_after_ms > 0,
+        Err(Failure::Failed(error)) => error.response_headers().contains_key(RETRY_AFTER),
     };
-    let response = match call.await {
-        Ok(response) => add_error_code(response).await,
-        Err(error) => Err(to_connect_error(error.into())),
-    };
-    let mut response = response.unwrap_or_else(build_refusal);
-    if is_stream {
-        response.headers_mut().insert(PROXY_BUFFERING, HeaderValue::from_static("no"));
-    }
-    drop(headers);
-    if response.headers().contains_key(RETRY_AFTER) {
-        reservation = Reservation::new(&client.request_bytes);
-        _ = timeout_at(queue_deadline, peer.hold_refusal(&client)).await;
+    if is_refusal {
+        _ = Box::pin(timeout_at(queue_deadline, peer.hold_refusal(client))).await;
     } else {
         peer.count_answer();
     }
-    // The closure owns the request's reservation for as long as the response lasts.
-    let keep_reservation = move |frame| {
-        let _ = &reservation;
-        frame
-    };
-    Ok(response.map(|body| track_body(body.map_frame(keep_reservation).boxed_unsync())))
+    let mut response = result.unwrap_or_else(|failure| {
+        let error = match failure {
+            Failure::Refused(error) => to_connect_error(error.into()),
+            Failure::Failed(error) => *error,
+        };
+        build_error(error, content_type, Some(account))
+    });
+    if is_stream {
+        response.headers_mut().insert(PROXY_BUFFERING, HeaderValue::from_static("no"));
+    }
+    response
+}
+
+enum Failure {
+    /// By this layer.
+    Refused(ApiError),
+    Failed(Box<ConnectError>),
+}
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<ConnectError> for Failure {
+    fn from(error: ConnectError) -> Self {
+        Self::Failed(Box::new(error))
+    }
+}
+
+fn build_error(
+    error: ConnectError,
+    content_type: Option<HeaderValue>,
+    account: Option<&Arc<ByteAccount>>,
+) -> Reply {
+    let headers = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
+    error.into_http_response(&headers).map(|body| {
+        let Some(Ok(body)) = body.collect().now_or_never() else {
+            unreachable!("the body of an error is complete")
+        };
+        let (trailers, data) = (body.trailers().cloned(), body.to_bytes());
+        match account {
+            Some(account) => ResponseBody::from_bytes(data, trailers, account),
+            None => ResponseBody::Small { data: Some(data).filter(|it| !it.is_empty()), trailers },
+        }
+    })
 }
 
 /// The refusal is retriable, because the client's next URL may be of its network.
-fn check_network(server: &ApiServer, request: &Request<Incoming>) -> Result<(), ApiError> {
+fn check_network(server: &ApiServer, request: &Request<impl IncomingBody>) -> Result<(), ApiError> {
     let Some(expected) = request.headers().get(NETWORK_HEADER) else { return Ok(()) };
     let network = server.gateway.backend.get_registry().get_network();
     if expected.to_str().is_ok_and(|text| text.parse().ok() == Some(network))
@@ -119,51 +195,101 @@ fn check_network(server: &ApiServer, request: &Request<Incoming>) -> Result<(), 
     Err(ApiError::new(ErrorCode::Unavailable, message))
 }
 
-async fn call_rpc(
-    server: &ApiServer,
-    client: &Client,
-    request: Request<Incoming>,
-    queue_deadline: Instant,
-    reservation: &mut Reservation,
-) -> Result<Response<ConnectRpcBody>, ApiError> {
-    let count_refusal = |error: &ApiError| {
+impl Exchange<'_> {
+    fn check_account(&self) -> Result<(), ApiError> {
+        self.account.check_limit().inspect_err(|error| self.count_refusal(error))
+    }
+
+    fn count_refusal(&self, error: &ApiError) {
         if error.code == ErrorCode::Overloaded {
-            server.count_refusal("buffered_bytes");
+            self.server.count_refusal("buffered_bytes");
         }
-    };
-    let (rpc, mut charge) = (server.rpc.clone(), UploadCharge::new(client.clone()));
-    if SUBMIT_STREAM_PATHS.contains(&request.uri().path()) {
-        let mut buffer = reservation.open_message_buffer().inspect_err(count_refusal)?;
-        let charge_frame = move |frame: Result<Frame<Bytes>, hyper::Error>| {
-            let frame = frame.map_err(io::Error::other)?;
+    }
+
+    async fn call_rpc(&mut self, request: Request<impl IncomingBody>) -> Result<Reply, Failure> {
+        let Self { server, client, .. } = *self;
+        check_network(server, &request)?;
+        self.check_account()?;
+        if SUBMIT_STREAM_PATHS.contains(&request.uri().path()) {
+            return Box::pin(self.call_with_stream(request)).await;
+        }
+        let (mut head, incoming) = request.into_parts();
+        let body = self.receive_body(incoming).await?;
+        let gate = &server.clients.request_gate;
+        let turn = gate.admit_request(client.id, head.uri.path(), body.len(), self.queue_deadline);
+        let queue_time = turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
+        let Some(message @ (encoding, _)) = unary::extract_message(server, &head, &body) else {
+            head.extensions.insert(queue_time);
+            return Box::pin(self.call_library(Request::from_parts(head, Full::new(body)))).await;
+        };
+        let origin = (client.clone(), queue_time);
+        let call = unary::start_call(server, head.uri.path(), message, origin, self.rpc_time);
+        drop((head, body));
+        let (data, trailers) = encoding.frame_message(call.await?);
+        // Calls that started together may all have large responses.
+        self.check_account()?;
+        let mut response = Response::new(ResponseBody::from_bytes(data, trailers, self.account));
+        response.headers_mut().insert(CONTENT_TYPE, encoding.get_content_type());
+        Ok(response)
+    }
+
+    async fn receive_body(&mut self, mut incoming: impl IncomingBody) -> Result<Bytes, ApiError> {
+        let mut charge = UploadCharge::new(self.client.clone());
+        let read = read_body(&mut incoming, &mut self.reservation, &mut charge);
+        let body = Box::pin(timeout(REQUEST_BODY_TIMEOUT, read)).await;
+        if matches!(body, Ok(Err(_))) {
+            tokio::spawn(timeout(REQUEST_BODY_TIMEOUT, drain_body(incoming, charge)));
+        }
+        let body = body.map_err(|_| {
+            let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        body.inspect_err(|error| self.count_refusal(error))
+    }
+
+    async fn call_with_stream(
+        &mut self,
+        request: Request<impl IncomingBody>,
+    ) -> Result<Reply, Failure> {
+        let buffer = self.reservation.open_message_buffer();
+        let mut buffer = buffer.inspect_err(|error| self.count_refusal(error))?;
+        let charge_frame = move |frame: io::Result<Frame<Bytes>>| {
+            let frame = frame?;
             buffer.add_data(frame.data_ref().map_or(&[], |data| data)).map_err(io::Error::other)?;
             io::Result::Ok(frame)
         };
-        let request = request.map(|body| StreamBody::new(BodyStream::new(body).map(charge_frame)));
-        let Ok(response) = rpc.oneshot(request).await;
-        return Ok(response);
+        let request = request.map(|body| {
+            StreamBody::new(BodyStream::new(body.map_err(io::Error::other)).map(charge_frame))
+        });
+        self.call_library(request).await
     }
-    let (mut head, mut incoming) = request.into_parts();
-    let body =
-        timeout(REQUEST_BODY_TIMEOUT, read_body(&mut incoming, reservation, &mut charge)).await;
-    if matches!(body, Ok(Err(_))) {
-        tokio::spawn(timeout(REQUEST_BODY_TIMEOUT, drain_body(incoming, charge)));
+
+    async fn call_library(
+        &mut self,
+        mut request: Request<impl IncomingBody>,
+    ) -> Result<Reply, Failure> {
+        request.extensions_mut().insert(self.client.clone());
+        let Ok(response) = self.server.rpc.clone().oneshot(request).await;
+        self.check_account()?;
+        let response = add_error_code(response).await?;
+        let mut reservation = Reservation::new(&self.client.request_bytes);
+        if !response.headers().contains_key(RETRY_AFTER) {
+            std::mem::swap(&mut reservation, &mut self.reservation);
+        }
+        // The closure owns the request's reservation for as long as the response lasts.
+        let keep_reservation = move |frame| {
+            let _ = &reservation;
+            frame
+        };
+        Ok(response.map(|body| {
+            let body = body.map_frame(keep_reservation).boxed_unsync();
+            ResponseBody::Chunked(ChunkedBody::new(body, self.account.clone()))
+        }))
     }
-    let body = body.map_err(|_| {
-        let message = format!("the request body took more than {REQUEST_BODY_TIMEOUT:?}");
-        ApiError::new(ErrorCode::Unavailable, message)
-    })?;
-    let body = body.inspect_err(count_refusal)?;
-    let gate = &server.clients.request_gate;
-    let turn = gate.admit_request(client.id, head.uri.path(), body.len(), queue_deadline);
-    let queue_time = turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
-    head.extensions.insert(queue_time);
-    let Ok(response) = rpc.oneshot(Request::from_parts(head, Full::new(body))).await;
-    Ok(response)
 }
 
 /// Closing a socket with unread bytes would reset it, and the client would lose the response.
-async fn drain_body(body: Incoming, mut charge: UploadCharge) {
+async fn drain_body(body: impl IncomingBody, mut charge: UploadCharge) {
     let (mut body, mut byte_count) = (Limited::new(body, MAX_DRAINED_BYTES), 0);
     while let Some(Ok(frame)) = body.frame().await {
         byte_count += frame.data_ref().map_or(0, Bytes::len) as u64;
@@ -174,7 +300,7 @@ async fn drain_body(body: Incoming, mut charge: UploadCharge) {
 
 /// Refuses a declared length above the limit before it reads anything.
 async fn read_body(
-    body: &mut Incoming,
+    body: &mut impl IncomingBody,
     reservation: &mut Reservation,
     charge: &mut UploadCharge,
 ) -> Result<Bytes, ApiError> {

@@ -4,6 +4,7 @@
 //! drops the rest of a stalled body.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -12,6 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper::HeaderMap;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -23,7 +26,16 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// A body ends when the client has not taken one chunk for this long, or at most twice as long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
-pub(crate) struct ResponseBody {
+pub(crate) enum ResponseBody {
+    /// At most one chunk, which the HTTP layer takes at once.
+    Small {
+        data: Option<Bytes>,
+        trailers: Option<HeaderMap>,
+    },
+    Chunked(ChunkedBody),
+}
+
+pub(crate) struct ChunkedBody {
     /// `None` after a stall.
     source: Arc<Mutex<Option<Source>>>,
     account: Arc<ByteAccount>,
@@ -39,7 +51,69 @@ struct Source {
     taken_at: Option<Instant>,
 }
 
+/// The body of the answer to a preflight request.
+impl Default for ResponseBody {
+    fn default() -> Self {
+        Self::Small { data: None, trailers: None }
+    }
+}
+
 impl ResponseBody {
+    pub fn from_bytes(
+        data: Bytes,
+        trailers: Option<HeaderMap>,
+        account: &Arc<ByteAccount>,
+    ) -> Self {
+        if data.len() <= CHUNK_BYTES {
+            let data = (!data.is_empty()).then(|| Reservation::track_bytes(account, data));
+            return Self::Small { data, trailers };
+        }
+        let body = match trailers {
+            Some(trailers) => {
+                Full::new(data).with_trailers(ready(Some(Ok(trailers)))).boxed_unsync()
+            }
+            None => Full::new(data).boxed_unsync(),
+        };
+        Self::Chunked(ChunkedBody::new(body, account.clone()))
+    }
+}
+
+impl Body for ResponseBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        match self.get_mut() {
+            Self::Small { data, trailers } => {
+                let frame = data.take().map(Frame::data);
+                Poll::Ready(frame.or_else(|| trailers.take().map(Frame::trailers)).map(Ok))
+            }
+            Self::Chunked(body) => Pin::new(body).poll_frame(context),
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        match self {
+            Self::Small { data, trailers } => data.is_none() && trailers.is_none(),
+            Self::Chunked(body) => body.is_end_stream(),
+        }
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match self {
+            Self::Small { data, trailers: None } => {
+                SizeHint::with_exact(data.as_ref().map_or(0, Bytes::len) as u64)
+            }
+            Self::Small { .. } => SizeHint::default(),
+            Self::Chunked(body) => body.size_hint(),
+        }
+    }
+}
+
+impl ChunkedBody {
     pub fn new(body: UnsyncBoxBody<Bytes, Infallible>, account: Arc<ByteAccount>) -> Self {
         let source = Source { body, remainder: Bytes::new(), taken_at: None };
         Self { source: Arc::new(Mutex::new(Some(source))), account, stall_task: None }
@@ -56,7 +130,7 @@ async fn drop_when_stalled(source: Weak<Mutex<Option<Source>>>) {
     }
 }
 
-impl Body for ResponseBody {
+impl Body for ChunkedBody {
     type Data = Bytes;
     type Error = io::Error;
 
@@ -114,15 +188,13 @@ impl Body for ResponseBody {
 
 #[cfg(test)]
 mod tests {
-    use http_body_util::{BodyExt, Full};
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn an_unread_stream_ends_after_a_small_first_message() {
         let frames = futures::stream::repeat_with(|| Ok(Frame::data(Bytes::from_static(b"small"))));
         let source = http_body_util::StreamBody::new(frames).boxed_unsync();
-        let mut body = ResponseBody::new(source, ByteAccount::new(&Arc::default()));
+        let mut body = ChunkedBody::new(source, ByteAccount::new(&Arc::default()));
         body.frame().await.unwrap().unwrap();
         sleep(3 * STALL_TIMEOUT).await;
         body.frame().await.unwrap().unwrap_err();
@@ -131,8 +203,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_reader_is_served_and_a_stalled_one_frees_its_bytes() {
         let account = ByteAccount::new(&Arc::default());
-        let source = Full::new(Bytes::from(vec![0; 300 << 20])).boxed_unsync();
-        let mut body = ResponseBody::new(source, account.clone());
+        let mut body = ResponseBody::from_bytes(vec![0; 300 << 20].into(), None, &account);
         for _ in 0..10 {
             sleep(STALL_TIMEOUT / 2).await;
             body.frame().await.unwrap().unwrap();

@@ -1,33 +1,34 @@
 //! Accepts HTTP/1.1 and HTTP/2 connections, with or without TLS, and drains them before a stop.
 
+use std::convert::Infallible;
+use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_runtime::{Listener, Socket};
+use bytes::Bytes;
 use connectrpc::server::{ConnectionConfig, ConnectionInfo, serve_connection};
+use futures::FutureExt;
+use tokio::io::AsyncReadExt;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tower::Layer;
+use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::clients::{Clients, Peer};
+use crate::corked_socket::CorkedSocket;
 use crate::cors::build_cors_layer;
 use crate::explorer::SummaryCache;
 use crate::gateway::Gateway;
 use crate::http::handle_request;
+use crate::http2::{MAX_CONNECTION_IDLE, serve_http2};
 use crate::metrics::ServerMetrics;
 use crate::service::{RpcService, build_rpc_service};
 use crate::tls::Tls;
 use crate::{Backend, GatewaySettings};
 
-/// The most calls in flight on one HTTP/2 connection.
-const MAX_CONNECTION_STREAMS: u32 = 8_192;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// Finds clients that vanished without closing their connection.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-/// Longer than a load balancer's, so that no request crosses this server's close.
-const MAX_CONNECTION_IDLE: Duration = Duration::from_secs(300);
+/// No HTTP/1.1 request starts as HTTP/2's preface does.
+const HTTP2_PREFIX: &[u8; 3] = b"PRI";
 /// A stream never ends by itself. Its client resumes it at another server.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -43,7 +44,7 @@ pub struct ApiServer {
     pub(crate) is_draining: watch::Sender<bool>,
     /// Whether it is a chain replica's port, whose readiness is the replica's.
     pub(crate) is_replica: bool,
-    cors: CorsLayer,
+    pub(crate) cors: CorsLayer,
 }
 
 /// Serves the API without TLS until the future is dropped, which also closes its connections.
@@ -76,7 +77,7 @@ impl ApiServer {
     /// Closes the port, tells clients to leave, and waits briefly for the calls in flight.
     pub async fn drain(&self) {
         self.is_draining.send_replace(true);
-        tokio::time::timeout(DRAIN_TIMEOUT, self.is_draining.closed()).await.ok();
+        timeout(DRAIN_TIMEOUT, self.is_draining.closed()).await.ok();
     }
 
     pub(crate) async fn accept_connections(self: Arc<Self>, listener: Listener) {
@@ -114,29 +115,37 @@ impl ApiServer {
 
     async fn serve_socket(self: Arc<Self>, mut socket: Socket, peer: Peer) {
         if let Some(tls) = &self.tls {
-            let Ok(stream) = tls.accept_socket(socket).await else {
+            let Ok(stream) = Box::pin(tls.accept_socket(socket)).await else {
                 self.metrics.failed_handshake_count.inc();
                 return;
             };
             socket = stream;
         }
-        let config = ConnectionConfig::new()
-            .with_max_concurrent_streams(MAX_CONNECTION_STREAMS)
-            .with_http2_adaptive_window(false)
-            .with_http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .with_http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .with_http2_keepalive_interval(KEEPALIVE_INTERVAL)
-            // Over HTTP/1.1, this also covers the time between two requests.
-            .with_header_read_timeout(MAX_CONNECTION_IDLE)
-            .with_max_connection_idle(MAX_CONNECTION_IDLE);
         let mut is_draining = self.is_draining.subscribe();
-        let shutdown = async move {
+        let mut shutdown = Box::pin(async move {
             is_draining.wait_for(|is_draining| *is_draining).await.ok();
-        };
-        let (server, peer) = (self.clone(), Arc::new(peer));
-        let service = self.cors.layer(tower::service_fn(move |request| {
-            handle_request(server.clone(), peer.clone(), request)
-        }));
-        serve_connection(socket, ConnectionInfo::new(), service, config, shutdown).await;
+        });
+        let mut prefix = [0; HTTP2_PREFIX.len()];
+        tokio::select! {
+            biased;
+            read = timeout(MAX_CONNECTION_IDLE, socket.read_exact(&mut prefix)) => {
+                let Ok(Ok(_)) = read else { return };
+            }
+            () = &mut shutdown => return,
+        }
+        let peer = Arc::new(peer);
+        if prefix == *HTTP2_PREFIX {
+            let socket = CorkedSocket::new(Bytes::from_static(HTTP2_PREFIX), socket);
+            let answer = |request| handle_request(self.clone(), peer.clone(), request);
+            return serve_http2(socket, answer, shutdown).await;
+        }
+        // This also covers the time between two requests.
+        let config = ConnectionConfig::new().with_header_read_timeout(MAX_CONNECTION_IDLE);
+        let (reader, writer) = tokio::io::split(socket);
+        let socket = tokio::io::join(Cursor::new(prefix).chain(reader), writer);
+        let service = tower::service_fn(move |request| {
+            handle_request(self.clone(), peer.clone(), request).map(Ok::<_, Infallible>)
+        });
+        Box::pin(serve_connection(socket, ConnectionInfo::new(), service, config, shutdown)).await;
     }
 }

@@ -57,6 +57,20 @@ impl RequestGate {
         deadline: Instant,
     ) -> Result<QueueTime, ApiError> {
         let cost = 1 + (body_bytes / BODY_BYTES_PER_COST) as u64;
+        let class = classify_request(path);
+        if self.turns.try_take_turn(class, client.0, cost) {
+            return Ok(QueueTime::default());
+        }
+        Box::pin(self.wait_for_turn(class, client, cost, deadline)).await
+    }
+
+    async fn wait_for_turn(
+        &self,
+        class: CallClass,
+        client: ClientId,
+        cost: u64,
+        deadline: Instant,
+    ) -> Result<QueueTime, ApiError> {
         let started_at = Instant::now();
         let expiry = async {
             sleep_until(deadline.min(started_at + SHORT_WAIT)).await;
@@ -66,7 +80,7 @@ impl RequestGate {
         };
         let is_admitted = tokio::select! {
             biased;
-            () = self.turns.wait_for_turn(classify_request(path), client.0, cost) => true,
+            () = self.turns.wait_for_turn(class, client.0, cost) => true,
             () = expiry => false,
         };
         let queue_time = started_at.elapsed();
