@@ -4,20 +4,21 @@
 //! A step that fails or times out leaves a gap in the history, which its check reports.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_audit::audit_with_known_registry;
 use buttonwood_client::Client;
 use buttonwood_client::messages::chain::{MAX_BATCH_WALLETS, MAX_REPLY_BALANCES};
-use buttonwood_protocol::{ChainId, Height};
+use buttonwood_protocol::{ChainId, Height, TransferKind};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Load;
-use crate::history::{Event, Route};
+use crate::history::{Event, ObservedExit, Route};
 use crate::trace::{AccountIndex, Trace, TransferIndex};
 
 /// For one read of balances, for one stream's catch-up, and between two status look-ups.
@@ -29,6 +30,8 @@ const AUDIT_TIMEOUT_PER_TRANSFER: Duration = Duration::from_micros(200);
 const AUDIT_EPOCH_TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_CONCURRENT_CHAINS: usize = 32;
 const MAX_CONCURRENT_LOOKUPS: usize = 256;
+/// An overload leaves millions of rows that no chain has executed. Reading all exits is then faster.
+const MAX_UNFILTERED_LOOKUPS: usize = 100_000;
 
 /// The order matters. The streams reach the heights of the balances, so every credit in a balance
 /// is known. The look-ups follow the streams, so every exit of a streamed epoch is known.
@@ -71,6 +74,14 @@ pub async fn read_final_state(
 
     let mut transfers = client.get_table().list_unanswered_transfers();
     transfers.retain(has_honest_source);
+    if transfers.len() > MAX_UNFILTERED_LOOKUPS {
+        let lists = stream::iter(honest_chains).map(|chain| list_executed_rows(load, *chain));
+        let lists = lists.buffer_unordered(MAX_CONCURRENT_CHAINS).collect::<Vec<_>>().await;
+        if let Some(lists) = lists.into_iter().collect::<Option<Vec<_>>>() {
+            let executed = HashSet::<TransferIndex>::from_iter(lists.into_iter().flatten());
+            transfers.retain(|index| executed.contains(index));
+        }
+    }
     run_while_progressing(transfers.into_iter().map(|index| client.get_status(index))).await;
 
     // If it fails, the first certificate that needs a later registry fetches that.
@@ -85,6 +96,26 @@ pub async fn read_final_state(
         })
         .await;
     Ok(())
+}
+
+/// Lists the rows that have a certified exit on `chain`. Returns `None` if a read fails.
+async fn list_executed_rows(load: &Load, chain: ChainId) -> Option<Vec<TransferIndex>> {
+    let (client, table) =
+        (load.get_client().get_unrecorded_client(chain), load.get_client().get_table());
+    let last_height = client.get_certificate(chain, None).await.ok()?.header.height;
+    let mut stream = client.subscribe_transfers(chain, TransferKind::Exits, Height(1));
+    let mut rows = Vec::new();
+    loop {
+        let epoch = timeout(READ_TIMEOUT, stream.receive_epoch()).await.ok()?.ok()?;
+        for exit in epoch.transfers.iter() {
+            if let ObservedExit::Matched { transfer, .. } = table.match_exit(exit) {
+                rows.push(transfer);
+            }
+        }
+        if epoch.certificate.header.height >= last_height {
+            return Some(rows);
+        }
+    }
 }
 
 async fn run_audit(client: Client, chain: ChainId, audit_timeout: Duration) -> Result<(), String> {
