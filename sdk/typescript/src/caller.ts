@@ -11,6 +11,7 @@ import { computeBackoffMs, RetryBudget, sleep } from "./backoff.js";
 import { ButtonwoodError, classifyAttemptError, createUnavailableError } from "./error.js";
 import { LivenessMonitor } from "./liveness.js";
 import { limitMessageSize } from "./message-limit.js";
+import { SlownessDetector } from "./slowness.js";
 import { Buttonwood, ErrorSchema } from "./proto.js";
 import type { Registry } from "./protocol/registry.js";
 
@@ -168,8 +169,14 @@ export class Caller {
       };
     });
     const probes = servers.map(({ service }) => probeService.bind(undefined, service));
+    const detector = new SlownessDetector(probes, urls);
     this.#servers = servers.map((server, index) => {
-      return { ...server, monitor: new LivenessMonitor(probes, index, server.url) };
+      const leaveIfSlow = (timeMs: number) => {
+        void detector.recordProbe(index, timeMs).then((replacement) => {
+          if (this.#serverIndex === index) this.#serverIndex = replacement ?? index;
+        });
+      };
+      return { ...server, monitor: new LivenessMonitor(probes, index, server.url, leaveIfSlow) };
     });
     this.#timeoutMs = timeoutMs;
     this.#onRetry = onRetry;

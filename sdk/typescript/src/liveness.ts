@@ -27,6 +27,7 @@ export class LivenessMonitor {
   readonly #probes: Probe[];
   readonly #serverIndex: number;
   readonly #minTimeoutMs: number;
+  readonly #onProbe: ((timeMs: number) => void) | undefined;
   /** One for each attempt in flight. */
   readonly #listeners = new Set<SilenceListener>();
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -38,8 +39,14 @@ export class LivenessMonitor {
   /** Of recent probes. A detection counts as one, so each wrong detection delays the next. */
   #responseTimeMs = 0;
 
-  /** `probes` has one element for each gateway. */
-  constructor(probes: Probe[], serverIndex: number, url: string) {
+  /** `probes` has one element for each gateway. `onProbe` gets the time of each that this gateway answers. */
+  constructor(
+    probes: Probe[],
+    serverIndex: number,
+    url: string,
+    onProbe?: (timeMs: number) => void,
+  ) {
+    this.#onProbe = onProbe;
     this.#probes = probes;
     this.#serverIndex = serverIndex;
     const isLoopback = LOOPBACK_HOSTNAME.test(new URL(url).hostname);
@@ -95,9 +102,10 @@ export class LivenessMonitor {
   }
 
   #acceptResponse(index: number): void {
-    this.#responseTimeMs = Math.max(performance.now() - this.#probedAtMs, this.#responseTimeMs / 2);
+    const timeMs = performance.now() - this.#probedAtMs;
+    this.#responseTimeMs = Math.max(timeMs, this.#responseTimeMs / 2);
     this.#scheduleProbe();
-    if (index === this.#serverIndex) return;
-    for (const listener of this.#listeners) listener(index);
+    if (index === this.#serverIndex) this.#onProbe?.(timeMs);
+    else for (const listener of this.#listeners) listener(index);
   }
 }
