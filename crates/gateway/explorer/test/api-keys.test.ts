@@ -49,6 +49,6 @@ test("the explorer asks for a key, and then shows only that key's chain", async 
   await waitForText(rules, "Token authority");
   assert.match((await readColumn(rules, 3)).join(), /^100\b/);
   await page.goto(`${devnet.explorerUrl}#/chain/1`);
-  await waitForText(rules, "chain 1");
+  await waitForText(rules, "only for the data of chain 0");
   assert.equal(await rules.getByText("Token authority:").count(), 0);
 });
