@@ -33,6 +33,11 @@ The price is that a workspace build of `buttonwood` contains version 5's decoder
 The drill in a debug build, with 4 chains at 210 transfers/s, on three cores of a machine with a load average near 200: nine host restarts of 5 to 6 s each, and a finalization of 1.1 s.
 None of 21,034 rows missed its deadline. The p99 was 549 ms, the slowest took 752 ms, and the last quarter, after the finalization, had a p99 of 402 ms.
 
+At full size the goal of 1 s is **missed**. One run of a release build of `fa660052`, with 300 chains at 15,000 transfers/s for 150 s on 32 idle cores, had no missed deadline and no violation, and reconciled.
+Its median was 85 ms, its p99 1,720 ms and its maximum 5.6 s. Each of the nine restarts took 5.6 to 7.2 s, except the last with 25.9 s, and had 1 to 2 s with a p99 of 1.3 to 1.9 s. There were 1,964 elections and handovers.
+The cause was not traced. The small drill does not show it, and the rollback shows it too, so the suspect is the restart of 300 replicas at once, not the change of version: a supervisor makes 100 sequencers hand over
+in the same moment in which it stops the host's gateway, relayer and checkers. The next step is to pace the handovers, and to stop the other nodes after them.
+
 The first build command in the runbook, `--features buttonwood/next-version`, built no second executable: Cargo took it for a feature of the package's dependency on itself.
 
 ## Not built

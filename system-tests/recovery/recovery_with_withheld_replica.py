@@ -4,6 +4,7 @@ One host dies, the controller assigns its nodes to a standby, and the other mach
 The operator then follows docs/recovery.md with the latest `deployment`.
 --controller  the controller runs during the recovery
 --chain-only  the dead host has no replica of the aggregator
+--during-switch  the controller is killed while it writes the assignment
 --control     the replacements have caught up before the other machines fail
 """
 
@@ -35,8 +36,12 @@ def test_recovery_with_withheld_replica(network: Deployment) -> Verdict:
     time.sleep(3)
     network.stop_host(dead_host)
     hosts.remove(dead_host)
-    wait_until(lambda: f"rebuilding {node}" in network.read_log("controller.log"), 60, "the assignment")
-    time.sleep(0.6)
+    if "--during-switch" in sys.argv and not IS_CONTROL:
+        wait_until(lambda: node in network.list_planned_nodes("h3"), 60, "the first moved directory", 0.0002)
+        controller.kill()
+    else:
+        wait_until(lambda: f"rebuilding {node}" in network.read_log("controller.log"), 60, "the assignment")
+        time.sleep(0.6)
     if IS_CONTROL:
         wait_until(lambda: f"{node} has caught up" in network.read_log("controller.log"), 60, "the rebuild")
         time.sleep(3)

@@ -13,7 +13,7 @@ use crate::config::edit_config_text;
 use crate::error::{IoContext, refuse_change};
 use crate::files::{read_or_create_key_file, replace_key_file, sync_parent_directory};
 use crate::layout::get_added_key_file;
-use crate::placement::Placement;
+use crate::placement::{Placement, PlacementEditor};
 use crate::{Deployment, DeploymentError, NodeConfig, read_key_file};
 
 /// Returns the party whose key `key` is or was.
@@ -42,6 +42,11 @@ impl Deployment {
         // `deploy apply` and the controller rewrite and move the nodes' files.
         let locked = Placement::read(self)?.map(|_| self.lock_and_reopen()).transpose()?;
         let deployment = locked.as_ref().map_or(self, |(deployment, _)| deployment);
+        // A recovery copies the bundles next, and the disaster may have killed the controller during a switch.
+        if Placement::read(deployment)?.is_some_and(|it| !it.pending_switches.is_empty()) {
+            drop(PlacementEditor::open(deployment)?);
+            return Self::open(self.get_root())?.write_signing_key(holder, key_file, is_forced);
+        }
         deployment.write_signing_key(holder, key_file, is_forced)
     }
 

@@ -102,7 +102,8 @@ fn find_data_directories(path: &Path) -> Result<Vec<(NodeId, PathBuf)>, BackupEr
         let identity = String::from_utf8_lossy(&identity);
         let name = identity.lines().find_map(|line| line.strip_prefix("node="));
         // A replica restores a damaged identity file, whose directory still has its node's name.
-        let parent_name = directory.parent()?.file_name()?.to_str().filter(|_| directory.is_dir());
+        let parent_name = directory.parent().and_then(|parent| parent.file_name()?.to_str());
+        let parent_name = parent_name.filter(|_| directory.is_dir());
         let node: NodeId =
             name.into_iter().chain(parent_name).find_map(|name| name.parse().ok())?;
         node.get_group().map(|_| (node, directory.clone()))

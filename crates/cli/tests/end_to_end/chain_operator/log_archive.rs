@@ -148,6 +148,10 @@ async fn a_recovery_keeps_what_one_surviving_replica_of_each_group_holds() {
     let report = network.assemble_backup("partial --backup old --disk lost --omit-chain 1");
     let report = report.expect_error(8, "BACKUP_INCOMPLETE", "cannot fully restore 1");
     assert_eq!(report["failed_chains"][0]["chain"], 1);
+    // A relative path of one component has no parent's name.
+    fs::rename(aside.join("data"), network.directory.path().join("bare")).unwrap();
+    network.assemble_backup("backup --disk lost --disk bare --backup old --dry-run").expect_json();
+    fs::rename(network.directory.path().join("bare"), aside.join("data")).unwrap();
     assert!(!network.directory.path().join("backup").exists());
 
     let report =
