@@ -9,6 +9,7 @@ mod membership;
 mod membership_sync;
 mod reachability;
 mod registry_cache;
+mod rotation_notice;
 
 use std::sync::Arc;
 

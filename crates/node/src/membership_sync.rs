@@ -21,6 +21,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::rotation_notice::RotationNotice;
 use crate::{FIRST_INCARNATION, Keyring, MembershipDigest, MembershipUpdate, NodeContext};
 
 /// The time between two pulls is random, from this to twice this.
@@ -49,7 +50,7 @@ impl Service for PullService {
     const ID: u8 = 24;
     const NAME: &str = "membership pull";
     type Request = MembershipDigest;
-    /// `None` above the rate limit.
+    /// `None` above the rate limit, and to a chain's replica while a [`RotationNotice`] is pending.
     type Response = Option<MembershipUpdate>;
     const MAX_REQUEST_BYTES: usize = 1 << 10;
     const MAX_RESPONSE_BYTES: usize = MAX_UPDATE_BYTES;
@@ -86,6 +87,8 @@ pub enum PushScope {
     AllRecords,
     /// Signed by the operator's next key. The node keeps them in memory until its registry names that key.
     NextSignatures,
+    /// None. This version is about to rotate the aggregator's key. Only gateways get it.
+    RotationNotice(RegistryVersion),
 }
 
 /// A node's answer to a push.
@@ -178,6 +181,7 @@ pub struct MembershipSync {
     needs_restart: AtomicBool,
     /// Those of the last push with [`PushScope::NextSignatures`].
     next_records: tokio::sync::Mutex<Vec<SignedNodeRecord>>,
+    rotation_notice: RotationNotice,
 }
 
 /// Serves and pulls on the current runtime. `save` runs on a blocking thread after each change, and
@@ -195,14 +199,18 @@ pub fn start_membership_sync(
         update_lock: Arc::default(),
         needs_restart: AtomicBool::new(false),
         next_records: Default::default(),
+        rotation_notice: RotationNotice::default(),
     });
-    serve_pulls(context.clone());
+    serve_pulls(context.clone(), sync.rotation_notice.clone());
     let server = sync.clone();
     tokio::spawn(serve_rpc::<PushService>(&context.endpoint, move |_, (update, scope)| {
         let (sync, keyring) = (server.clone(), keyring.clone());
         async move {
             match scope {
                 PushScope::NextSignatures => *sync.next_records.lock().await = update.node_records,
+                PushScope::RotationNotice(version) => {
+                    sync.rotation_notice.record_announcement(version)
+                }
                 _ => sync.apply_update(update, Source::Operator(scope)).await,
             }
             sync.save_changes().await;
@@ -214,6 +222,10 @@ pub fn start_membership_sync(
     }));
     let client = sync.clone();
     tokio::spawn(async move { tokio::join!(client.run_pulls(), client.run_saves()) });
+    if let NodeId::Gateway(_) = context.endpoint.get_node_id() {
+        let (notice, registry) = (sync.rotation_notice.clone(), context.registry.clone());
+        tokio::spawn(async move { notice.follow_announcements(&registry).await });
+    }
     sync
 }
 
@@ -221,12 +233,13 @@ fn compute_digest(context: &NodeContext) -> MembershipDigest {
     MembershipDigest::compute(&context.registry.get(), context.endpoint.get_directory())
 }
 
-fn serve_pulls(context: NodeContext) {
+fn serve_pulls(context: NodeContext, notice: RotationNotice) {
     let limiter =
         Mutex::new(KeyedRateLimiter::new(PULLS_PER_SECOND, PULL_BURST, MAX_LIMITED_NODES));
     let endpoint = context.endpoint.clone();
     let handle_pull = move |peer: Arc<NodeRecord>, digest: MembershipDigest| {
-        let is_admitted = limiter.lock().try_take(peer.node, 1, Instant::now());
+        let may_mislead = peer.node.get_chain().is_some() && notice.is_pending(&context.registry);
+        let is_admitted = !may_mislead && limiter.lock().try_take(peer.node, 1, Instant::now());
         let (registry, directory) = (context.registry.get(), context.endpoint.get_directory());
         std::future::ready(
             is_admitted.then(|| digest.build_update(peer.node, &registry, directory)),
@@ -486,7 +499,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_pull_above_the_rate_limit_still_returns_the_unknown_record() {
-        let (operator, digest) = start_gateway(serve_pulls).await;
+        let (operator, digest) =
+            start_gateway(|context| serve_pulls(context, RotationNotice::default())).await;
         for attempt in 0..PULL_BURST + 2 {
             let update = pull_membership(&operator, NodeId::Gateway(0), &digest).await.unwrap();
             let mut nodes = update.node_records.iter().map(|signed| signed.record.node);

@@ -88,6 +88,11 @@ impl RegistryAdmin {
         Ok(admin.publish_to(nodes).await)
     }
 
+    pub(super) fn list_gateways(&self) -> Vec<NodeId> {
+        let nodes = self.list_all_nodes().into_iter();
+        nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect()
+    }
+
     pub(super) fn compute_digest(&self) -> MembershipDigest {
         MembershipDigest::compute(&self.registry, self.endpoint.get_directory())
     }

@@ -130,8 +130,7 @@ impl RegistryAdmin {
         &self,
         publication: &Publication,
     ) -> Result<(), DeploymentError> {
-        let mut gateways = self.endpoint.get_directory().list_nodes();
-        gateways.retain(|node| matches!(node, NodeId::Gateway(_)));
+        let gateways = self.list_gateways();
         let check_majority = |publication: &Publication| {
             let unreached =
                 gateways.iter().filter(|it| publication.unreached_nodes.contains_key(it));

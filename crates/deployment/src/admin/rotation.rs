@@ -2,11 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_protocol::{GroupId, KeyHolder, NodeId, PublicKey, REPLICA_COUNT, RegistryChange};
+use buttonwood_node::PushScope;
+use buttonwood_protocol::{
+    GroupId, KeyHolder, NodeId, PublicKey, REPLICA_COUNT, RegistryChange, RegistryVersion,
+};
+use buttonwood_transport::Directory;
 
 use super::RegistryAdmin;
 use crate::DeploymentError;
 use crate::error::refuse_change;
+use crate::retry::retry_until;
 use crate::signing_keys::find_key_holder;
 
 pub(super) fn join_failures(failures: &BTreeMap<NodeId, String>) -> String {
@@ -33,7 +38,29 @@ impl RegistryAdmin {
             self.check_change(&change)?;
         }
         self.check_next_key(holder, key, is_forced).await?;
+        if holder == KeyHolder::Aggregator {
+            self.announce_rotation(is_forced).await?;
+        }
         self.submit_change(change).await
+    }
+
+    /// Tells a majority of the gateways that the next version retires the aggregator's key. With
+    /// `is_forced`, it tries only once.
+    async fn announce_rotation(&self, is_forced: bool) -> Result<(), DeploymentError> {
+        let (gateways, no_records) = (self.list_gateways(), &Directory::new(Vec::new()));
+        let next_version = RegistryVersion(self.registry.get_version().0.saturating_add(1));
+        let scope = PushScope::RotationNotice(next_version);
+        let announce = || async {
+            let reports = self.push_to_nodes(gateways.clone(), no_records, scope).await;
+            let failures =
+                reports.into_iter().filter_map(|(node, it)| Some((node, it.err()?.to_string())));
+            let failures = BTreeMap::from_iter(failures);
+            if is_forced || failures.is_empty() || 2 * failures.len() < gateways.len() {
+                return Ok(());
+            }
+            Err(format!("start or replace them, or pass --force; {}", join_failures(&failures)))
+        };
+        retry_until(self.compute_deadline(), "a majority of the gateways", announce).await
     }
 
     pub(super) async fn check_next_key(

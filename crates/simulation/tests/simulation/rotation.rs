@@ -9,10 +9,11 @@ use buttonwood_messages::chain::{
 use buttonwood_messages::recovery::HISTORY_LEASE_DURATION;
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    CheckpointCache, ClaimBundle, ClaimMode, GroupId, NodeId, OperationReceipt, Registry,
-    RegistryChange, RegistryVersion, SignedOperation, TransferKind,
+    CheckpointCache, ClaimBundle, ClaimMode, GroupId, KeyHolder, NodeId, OperationReceipt,
+    Registry, RegistryChange, RegistryVersion, SignedOperation, TransferKind,
 };
-use buttonwood_simulation::{Cluster, Configuration, Outcome, Target, Workload};
+use buttonwood_runtime::simulation::Failure;
+use buttonwood_simulation::{Cluster, Configuration, OperatorCommand, Outcome, Target, Workload};
 use buttonwood_transport::testing::list_replicas;
 use futures::TryFutureExt;
 
@@ -326,14 +327,19 @@ fn an_idle_chain_that_missed_a_rotation_serves_retirement_proofs_once_its_lease_
     certificate.verify(&registry, &CheckpointCache::default()).unwrap();
 }
 
-/// Expected failure. The gateways, which renew the chain's lease, have missed the rotation too.
+/// The gateways, which renew the chain's lease, have missed the rotation too.
 #[test]
-#[should_panic(expected = "the certificate lacks its retirement proof")]
-fn known_issue_r5_a_chain_without_the_aggregator_serves_no_certificate_without_its_proof() {
+fn a_chain_without_the_aggregator_serves_no_certificate_without_its_proof() {
     let mut cluster = Cluster::start(Configuration::new(21));
     let bundle = create_bundle(&mut cluster);
-    // This rotation is not published to the nodes.
-    rotate_key(&mut cluster);
+    let (holder, key) = (KeyHolder::Aggregator, derive_key("aggregator", 1));
+    let (command, _) =
+        cluster.start_command(OperatorCommand::RotateKey { holder, key: key.get_public_key() });
+    // The command is killed before it has published the rotation.
+    cluster.run_as_operator("waiting for the rotation", |client| async move {
+        while client.call_aggregator(GetRegistry { after: RegistryVersion(0) }).await.is_empty() {}
+    });
+    cluster.simulation.fail_machine(command, Failure::ProcessCrash);
     let machines = cluster.list_machines(&list_replicas(GroupId::Aggregator));
     machines.iter().for_each(|machine| cluster.simulation.set_paused(*machine, true));
     cluster.simulation.run_for(2 * HISTORY_LEASE_DURATION);
