@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_protocol::{ChainId, EpochHeader, Hash};
+use buttonwood_protocol::{ChainId, EpochHeader, Hash, RegistryChange};
 
 use crate::signer::Signer;
 use crate::state::{AggregatorState, ChainEntry, Proposal};
@@ -43,6 +43,14 @@ impl Pipeline {
             self.headers.insert(header.chain, (header.clone(), header.compute_hash()));
         }
         let registry_version = state.get_registry().get_version();
-        Some(Proposal { sequence: self.sequence, registry_version, signatures, ..proposal })
+        let change = proposal.registry_entry.as_ref().map(|entry| &entry.update.change);
+        let carries_over_quota = matches!(change, Some(RegistryChange::SetChainQuota { .. }));
+        Some(Proposal {
+            sequence: self.sequence,
+            registry_version,
+            signatures,
+            carries_over_quota,
+            ..proposal
+        })
     }
 }

@@ -33,6 +33,7 @@ pub use self::checkpoint_reader::{CheckpointReader, StoredRead};
 use self::key_log::KeyLogs;
 use self::network_tree::NetworkTree;
 pub use self::proposal::Proposal;
+use self::quota::CarryOver;
 pub use self::recovery::RecoveryCommand;
 use self::recovery::RecoveryState;
 use self::tables::Key;
@@ -49,6 +50,8 @@ pub struct AggregatorState {
     first_recorded_loss: Option<RegistryVersion>,
     /// By chain id. A [`ChainSnapshot`] shares them.
     chains: Vec<Arc<ChainEntry>>,
+    /// It is saved at once, because it changes only a few times after each change of a quota.
+    carry_overs: BTreeMap<ChainId, CarryOver>,
     network_tree: NetworkTree,
     /// The chains that changed since `save_state`.
     unsaved_chains: BTreeSet<ChainId>,
@@ -80,6 +83,7 @@ impl AggregatorState {
             registry: Arc::new(registry),
             network_tree: NetworkTree::new(chains.iter().map(|entry| &entry.header_hash)),
             chains,
+            carry_overs: Key::CarryOvers.read_value(store).unwrap_or_default(),
             unsaved_chains: BTreeSet::new(),
         }
     }
@@ -207,14 +211,21 @@ impl AggregatorState {
                 entry.record_equivocation(conflicting);
             }
         }
-        let headers_log =
-            self.certify_headers((proposal.headers, &proposal.return_counts), sequence, time_ms);
+        let headers_log = self.certify_headers(
+            store,
+            (proposal.headers, &proposal.return_counts),
+            sequence,
+            time_ms,
+        );
         // After the headers, which are checked against the latest checkpoint's time.
         for (signed_sequence, signature) in proposal.signatures {
             self.archive_checkpoint(store, signed_sequence, signature, proposal.is_serial);
         }
         if let Some(entry) = proposal.registry_entry {
-            self.apply_registry_entry(store, entry, time_ms);
+            match proposal.carries_over_quota {
+                true => self.apply_quota_change(store, entry, time_ms),
+                false => self.apply_registry_entry(store, entry, time_ms),
+            }
         }
         let checkpoint = Checkpoint {
             sequence,
@@ -253,6 +264,7 @@ impl AggregatorState {
     /// Certifies those of `headers` that extend their chain, and returns their log.
     fn certify_headers(
         &mut self,
+        store: &mut Store,
         (headers, return_counts): (Vec<SignedHeader>, &BTreeMap<u32, u32>),
         sequence: u64,
         time_ms: u64,
@@ -265,10 +277,10 @@ impl AggregatorState {
                 continue;
             }
             let header_hash = header.compute_hash();
-            let entry = self.get_chain_mut(header.chain).expect("the chain was found above");
             let return_count = return_counts.get(&index).copied().unwrap_or(0);
             let withdrawal_count = header.exit_count.saturating_sub(return_count);
-            let is_over_quota = !entry.quota.take_exits(withdrawal_count, time_ms);
+            let is_over_quota = !self.take_exits(store, header, withdrawal_count, time_ms);
+            let entry = self.get_chain_mut(header.chain).expect("the chain was found above");
             (entry.header, entry.header_hash) = (header.clone(), header_hash);
             entry.certified_at_ms = time_ms;
             let (exits, claims) = (header.exit_count.into(), header.claim_count.into());
@@ -285,6 +297,54 @@ impl AggregatorState {
             entry.push_certified_header(certified);
         }
         log
+    }
+
+    /// Returns whether the quota of the registered chain of `header` held `exit_count`.
+    fn take_exits(
+        &mut self,
+        store: &mut Store,
+        header: &EpochHeader,
+        mut exit_count: u32,
+        time_ms: u64,
+    ) -> bool {
+        let bucket = &self.chains[header.chain.0 as usize].quota;
+        if let Some(carry_over) = self.carry_overs.get_mut(&header.chain) {
+            exit_count =
+                carry_over.cover_shortfall(exit_count, bucket.get_available_exits(time_ms));
+            if carry_over.exit_count == 0 || header.registry_version >= carry_over.version {
+                self.carry_overs.remove(&header.chain);
+            }
+            self.save_carry_overs(store);
+        }
+        let entry = self.get_chain_mut(header.chain).expect("the chain is registered");
+        entry.quota.take_exits(exit_count, time_ms)
+    }
+
+    fn apply_quota_change(&mut self, store: &mut Store, entry: RegistryEntry, time_ms: u64) {
+        let RegistryChange::SetChainQuota { chain, .. } = entry.update.change else {
+            return self.apply_registry_entry(store, entry, time_ms);
+        };
+        let get_level = |state: &Self| {
+            state.get_chain(chain).map_or(0, |entry| entry.quota.get_available_exits(time_ms))
+        };
+        let (version, previous_level) = (entry.update.version, get_level(self));
+        self.apply_registry_entry(store, entry, time_ms);
+        let removed_count = previous_level.saturating_sub(get_level(self));
+        if removed_count > 0 {
+            let carry_over = self.carry_overs.entry(chain).or_default();
+            *carry_over = CarryOver {
+                exit_count: carry_over.exit_count.saturating_add(removed_count),
+                version,
+            };
+            self.save_carry_overs(store);
+        }
+    }
+
+    fn save_carry_overs(&self, store: &mut Store) {
+        match self.carry_overs.is_empty() {
+            true => Key::CarryOvers.delete_value(store),
+            false => Key::CarryOvers.write_value(store, &self.carry_overs),
+        }
     }
 
     /// Ignores an invalid entry. The checkpoint that carries a key rotation is the new key's first.

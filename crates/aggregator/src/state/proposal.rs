@@ -11,6 +11,8 @@ use buttonwood_protocol::{
 const COMMAND_TAG: u8 = 3;
 /// Likewise of one that is followed by its `return_counts`.
 const RETURNS_COMMAND_TAG: u8 = 4;
+/// Precedes the whole entry of a proposal with `carries_over_quota`.
+const CARRY_OVER_TAG: u8 = 9;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
@@ -30,6 +32,9 @@ pub struct Proposal {
     pub return_counts: BTreeMap<u32, u32>,
     /// Applied after the headers.
     pub registry_entry: Option<RegistryEntry>,
+    /// Whether a lowered quota in `registry_entry` leaves a carry-over. Releases up to 0.3.0 left none.
+    #[borsh(skip)]
+    pub carries_over_quota: bool,
     /// Whether this was a [`SerialProposal`], which another replica may have applied with that release.
     #[borsh(skip)]
     pub is_serial: bool,
@@ -48,6 +53,10 @@ struct SerialProposal {
 
 impl Proposal {
     pub fn to_bytes(&self) -> Vec<u8> {
+        if self.carries_over_quota {
+            let inner = Self { carries_over_quota: false, ..self.clone() };
+            return [vec![CARRY_OVER_TAG], inner.to_bytes()].concat();
+        }
         match self.return_counts.is_empty() {
             true => encode(&(COMMAND_TAG, self)),
             false => encode(&(RETURNS_COMMAND_TAG, self, &self.return_counts)),
@@ -56,6 +65,9 @@ impl Proposal {
 
     /// Decodes the committed `command`, which is applied under `registry_version`.
     pub fn from_bytes(command: &[u8], registry_version: RegistryVersion) -> Self {
+        if let [CARRY_OVER_TAG, inner @ ..] = command {
+            return Self { carries_over_quota: true, ..Self::from_bytes(inner, registry_version) };
+        }
         let convert = |serial: SerialProposal| Self {
             sequence: serial.parent.map_or(1, |(sequence, _)| sequence + 1),
             registry_version,
@@ -65,6 +77,7 @@ impl Proposal {
             headers: serial.headers,
             return_counts: BTreeMap::new(),
             registry_entry: serial.registry_entry,
+            carries_over_quota: false,
             is_serial: true,
         };
         let proposal = match command {

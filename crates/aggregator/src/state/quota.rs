@@ -1,7 +1,7 @@
 //! A chain's exit quota: a token bucket over checkpoint time, in exact integer arithmetic.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::Quota;
+use buttonwood_protocol::{Quota, RegistryVersion};
 
 /// A quota of one exit a second refills one milliexit a millisecond.
 const MILLIEXITS_PER_EXIT: u128 = 1_000;
@@ -42,6 +42,26 @@ impl QuotaBucket {
         let refill = u128::from(elapsed_ms) * u128::from(self.quota.exits_per_second);
         let capacity = u128::from(self.quota.get_burst_exits()) * MILLIEXITS_PER_EXIT;
         self.milliexits.saturating_add(refill).min(capacity)
+    }
+}
+
+/// What lowering a chain's quota has taken from its bucket. Its sequencer may have admitted that many exits
+/// already, so they stay within quota until a header shows that it knows the change. A chain that hides that
+/// gains only what it could have sent just before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CarryOver {
+    pub exit_count: u64,
+    /// Of the latest such change.
+    pub version: RegistryVersion,
+}
+
+impl CarryOver {
+    /// Takes what a bucket of `available_exits` lacks for `exit_count`, if it can, and returns the rest.
+    pub fn cover_shortfall(&mut self, exit_count: u32, available_exits: u64) -> u32 {
+        let covered_count =
+            u64::from(exit_count).saturating_sub(available_exits).min(self.exit_count);
+        self.exit_count -= covered_count;
+        exit_count - covered_count as u32
     }
 }
 

@@ -35,6 +35,8 @@ pub enum Key {
     EarlierLosses,
     /// The `RegistryVersion` of the first loss that a release after 0.2.0 has accepted.
     FirstRecordedLoss,
+    /// The `BTreeMap<ChainId, CarryOver>`. Absent while it is empty.
+    CarryOvers,
 }
 
 impl Key {
@@ -56,6 +58,7 @@ impl Key {
             Self::BackfillCursor => vec![24],
             Self::EarlierLosses => vec![25],
             Self::FirstRecordedLoss => vec![26],
+            Self::CarryOvers => vec![30],
             Self::BlockHashes { last_sequence } => encode(&(23u8, last_sequence.to_be_bytes())),
         }
     }

@@ -228,3 +228,36 @@ fn apply_skips_unlinked_headers_and_never_lowers_the_time() {
     let checkpoint = leader.commit_proposal(Proposal { headers, ..Proposal::default() });
     assert_eq!((checkpoint.header_count, checkpoint.time_ms), (1, GENESIS_TIME_MS));
 }
+
+/// Lowers chain 0's burst from 200 to 10, and returns which of `epochs` are then over quota. Each is an
+/// exit count and a registry version.
+fn list_flags_after_lowering(epochs: &[(u32, u32)], is_released_entry: bool) -> Vec<bool> {
+    let (mut leader, mut header) = (Leader::new(), build_first_header(0));
+    let quota = Quota { exits_per_second: 10, burst_seconds: 1 };
+    let update = sign_update(1, RegistryChange::SetChainQuota { chain: ChainId(0), quota });
+    let registry_entry = leader.signer.build_registry_entry(&leader.state, &update).ok();
+    let proposal = Proposal { registry_entry, time_ms: leader.time_ms, ..Proposal::default() };
+    let mut proposal = Pipeline::new(&leader.state)
+        .push_proposal(&leader.state, &leader.signer, proposal)
+        .unwrap();
+    proposal.carries_over_quota &= !is_released_entry;
+    let decoded = Proposal::from_bytes(&proposal.to_bytes(), VERSION);
+    assert!(leader.state.apply_proposal(&mut leader.store, decoded));
+    Vec::from_iter(epochs.iter().map(|&(exit_count, version)| {
+        leader.reload_state();
+        let registry_version = RegistryVersion(version);
+        header = EpochHeader { exit_count, registry_version, ..build_successor(&header) };
+        leader.submit_headers(vec![attest_header(&header)]).unwrap().inclusions[0].is_over_quota
+    }))
+}
+
+#[test]
+fn a_lowered_quota_spares_the_old_level_once_and_only_until_the_chain_knows_it() {
+    assert_eq!(
+        list_flags_after_lowering(&[(120, 0), (80, 1), (1, 1)], false),
+        [false, false, true]
+    );
+    assert_eq!(list_flags_after_lowering(&[(120, 0), (81, 0), (1, 0)], false), [false, true, true]);
+    assert_eq!(list_flags_after_lowering(&[(0, 1), (11, 0)], false), [false, true]);
+    assert_eq!(list_flags_after_lowering(&[(11, 0)], true), [true]);
+}

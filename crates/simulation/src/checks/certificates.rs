@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
-use buttonwood_protocol::{Certificate, ChainId, Checkpoint, RegistryChange, RegistryVersion};
+use buttonwood_protocol::{Certificate, ChainId, Checkpoint};
 
 use super::{Model, Verdict, check_calls, ensure};
 
@@ -104,25 +104,11 @@ pub(super) fn check_read_sequences(model: &Model) -> Verdict {
     Ok(())
 }
 
-/// An epoch is over quota only if the sequencer learned of a new quota after it had admitted exits to
-/// it, which begins when the previous epoch is sealed.
+/// A sequencer admits no more than its quota, also if that changes before the epoch is certified.
 pub(super) fn check_quota(model: &Model) -> Verdict {
-    let epochs = model.outcome.epochs.iter().flat_map(|epochs| {
-        let versions = epochs.iter().map(|epoch| epoch.certificate.header.registry_version);
-        std::iter::once(RegistryVersion(0)).chain(versions).zip(epochs)
-    });
-    for (known_version, epoch) in epochs {
+    for epoch in model.outcome.epochs.iter().flatten() {
         let (header, inclusion) = (&epoch.certificate.header, &epoch.certificate.inclusion);
-        let has_quota_changed = model.registry.get_entries_after(known_version).iter().any(|entry| {
-            entry.update.version <= inclusion.get_checkpoint().registry_version
-                && matches!(entry.update.change, RegistryChange::SetChainQuota { chain, .. } if chain == header.chain)
-        });
-        ensure!(
-            !inclusion.is_over_quota || has_quota_changed,
-            "chain {} at height {}",
-            header.chain,
-            header.height
-        );
+        ensure!(!inclusion.is_over_quota, "chain {} at height {}", header.chain, header.height);
     }
     Ok(())
 }

@@ -39,10 +39,8 @@ fn the_removal_of_a_checker_reports_no_chain_as_stopped() {
     }
 }
 
-/// Expected failure. Delete `should_panic` with the fix.
 #[test]
-#[should_panic(expected = "exits that the quota admitted need manual claims")]
-fn known_issue_h115_lowered_quota_spares_admitted_exits() {
+fn a_lowered_quota_spares_admitted_exits() {
     let mut configuration = Configuration::new(1);
     configuration.chains[0].epoch_cadence = buttonwood_chain::EpochCadence::Fixed;
     let mut cluster = Cluster::start(configuration);
