@@ -308,6 +308,7 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H119: after a key rotation, a lagging replica stops its group at the upgrade](bugs/H119-lagging-replica-after-rotation.md)
 - [H120: an aggregator replica counts as empty after it has caught up](bugs/H120-marker-outlasts-catch-up.md)
 - [H121: a replica panics if its files are removed while it starts](bugs/H121-removed-replica-panics.md)
+- [H133: a surviving disk holds no complete cut](bugs/H133-surviving-disk-lacks-cut.md)
 - [A move discarded the end of a replica's log](bugs/L1-move-discards-log-tail.md)
 - [A payout paid other amounts than its file said](bugs/L2-payout-misreads.md)
 - [The aggregator counted empty disks as intact](bugs/L3-empty-disks-count-as-intact.md)

@@ -63,6 +63,4 @@ Deleting the object that first listed the bases of a 6 s old archive left no usa
 - **One process and one object.** It writes and reads back each second in turn, and holds 128 MiB. That bounds it near 100 MB/s by construction, and 200,000 transfers/s may need more. It was not measured there. The next step is several archivers, each with its own groups.
 - **A base is the whole local state.** A group with 100 GB gets one every two to five days, and its recovery replays that much log. Five minutes hold only for a young or quiet chain. It needs incremental tables.
 - **A lost chain's last epoch.** The certificate does not wait for the archive, so a power loss can leave the header out of reach. Zero loss needs the archiver's acknowledgement first.
-- **A surviving disk alone may hold no complete cut.** The aggregator's state cannot go back before its last flush, and a chain's follower on that disk may lag behind it. Seed 130, whose aggregator flushes
-  every 2 KiB, showed that. The simulation then adds the archive, as the runbook does. Without an archive, the choice is an old backup or a halted chain.
 - **Recorded generations were not built.** The three detectors of a recovery remain.

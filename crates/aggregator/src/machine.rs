@@ -1,12 +1,13 @@
 //! Connects [`AggregatorState`] to Raft.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::{Genesis, PublicKey};
+use buttonwood_protocol::{Genesis, NetworkId, PublicKey};
 use buttonwood_replication::{AppliedMark, CheckpointMark, StateMachine};
-use buttonwood_runtime::Host;
+use buttonwood_runtime::{BoxFuture, Host};
 use buttonwood_storage::Store;
 use tokio::sync::watch;
 
@@ -108,6 +109,10 @@ impl StateMachine for Machine {
     /// Whether the command took effect.
     type Output = bool;
 
+    /// The chain replicas on a surviving disk then hold every header of its flushed state, unless they lag
+    /// by more than this.
+    const FLUSH_DELAY: Duration = Duration::from_secs(2);
+
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> bool {
         if let Some(command) = RecoveryCommand::from_bytes(command) {
             let is_applied = self.state.apply_recovery_command(store, command);
@@ -130,6 +135,15 @@ impl StateMachine for Machine {
             }
         }
         is_applied
+    }
+
+    fn has_seen_aggregator_key(
+        &self,
+        _: &Store,
+        _: NetworkId,
+        key: PublicKey,
+    ) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(self.state.get_registry().get_aggregator_key().0 == key))
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {

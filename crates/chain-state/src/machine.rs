@@ -16,10 +16,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Address, Amount, BalanceTree, ChainGenesis, ChainId, ChainRules, ChainState, EpochHeader, Gap,
-    Hash, Height, Ledger, LedgerState, NullifierSet, OutflowLevel, Position, TokenId,
-    VersionedPolicy, encode,
+    Hash, Height, Ledger, LedgerState, NetworkId, NullifierSet, OutflowLevel, Position, PublicKey,
+    TokenId, VersionedPolicy, encode,
 };
 use buttonwood_replication::{AppliedMark, StateMachine};
+use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
@@ -303,6 +304,19 @@ impl StateMachine for ChainMachine {
     /// A small epoch reads few rows, of which nearly all are recent. See `journal/replication/replica-cost.md`.
     fn can_apply_inline(&self, command: &[u8]) -> bool {
         command.len() <= MAX_SMALL_COMMAND_BYTES && Command::borrow_rows(command).is_some()
+    }
+
+    fn has_seen_aggregator_key(
+        &self,
+        store: &Store,
+        network: NetworkId,
+        key: PublicKey,
+    ) -> BoxFuture<'static, bool> {
+        let fetch = self.fetch_certificate(store, self.get_header().stored_height);
+        Box::pin(async move {
+            let certificate = fetch.await.ok().flatten();
+            certificate.is_some_and(|it| it.inclusion.checkpoint.is_signed_by(network, key))
+        })
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {

@@ -7,8 +7,8 @@ use crate::checkpoint_cache::Entry;
 use crate::encoding::{Domain, hash_log_leaf, hash_value};
 use crate::keys::Statement;
 use crate::{
-    CheckpointCache, EpochHeader, Hash, NetworkId, Registry, RegistryVersion, SecretKey, Signature,
-    SignatureCheck,
+    CheckpointCache, EpochHeader, Hash, NetworkId, PublicKey, Registry, RegistryVersion, SecretKey,
+    Signature, SignatureCheck,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,6 +113,12 @@ impl SignedCheckpoint {
     /// Returns whether the signer is the key that `registry` has for the checkpoint `sequence`.
     pub fn is_signed_by_key_of(&self, sequence: u64, registry: &Registry) -> bool {
         self.build_check_with_key_of(sequence, registry).1.is_valid()
+    }
+
+    pub fn is_signed_by(&self, network: NetworkId, key: PublicKey) -> bool {
+        let statement =
+            Statement::new(Domain::Checkpoint, network, &self.checkpoint.compute_hash());
+        statement.to_check(key, self.signature).is_valid()
     }
 
     fn build_check_with_key_of(

@@ -193,7 +193,7 @@ impl<'a> GateRounds<'a> {
         let legacy_logs =
             Vec::from_iter(legacy_logs.filter_map(|(index, it)| Some((index, it.legacy_log?))));
         let Err(conflict) =
-            Box::pin(check_legacy_logs(peers, self.is_rebuilding(), &legacy_logs)).await
+            Box::pin(check_legacy_logs(self.context, self.is_rebuilding(), &legacy_logs)).await
         else {
             return true;
         };

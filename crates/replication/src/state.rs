@@ -1,8 +1,9 @@
 //! The replicated state machine, and the type-erased view of it that the rest of the crate uses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use buttonwood_protocol::PublicKey;
+use buttonwood_protocol::{NetworkId, PublicKey};
 use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::Store;
 use parking_lot::Mutex as BlockingMutex;
@@ -16,6 +17,10 @@ use crate::raft_types::Output;
 
 pub trait StateMachine: Send + Sized + 'static {
     type Output: Send + 'static;
+
+    /// How long a flush waits before it replaces the state on disk. A recovery can take a surviving disk
+    /// back to any later entry, but never before its flush.
+    const FLUSH_DELAY: Duration = Duration::ZERO;
 
     /// Applies the next committed command. It must be deterministic.
     fn apply(&mut self, store: &mut Store, command: &[u8]) -> Self::Output;
@@ -36,6 +41,17 @@ pub trait StateMachine: Send + Sized + 'static {
     /// Returns the aggregator's key that an irrevocable `command` installs, which no registry lists before that.
     fn find_next_aggregator_key(_command: &[u8]) -> Option<PublicKey> {
         None
+    }
+
+    /// Returns whether the state has seen the aggregator sign with `_key`. No recovery that installed this
+    /// key or an earlier one has then discarded it.
+    fn has_seen_aggregator_key(
+        &self,
+        _store: &Store,
+        _network: NetworkId,
+        _key: PublicKey,
+    ) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(false))
     }
 
     /// Tells the archiver how far the applied entries reach.
@@ -82,6 +98,7 @@ pub(crate) trait SharedState: Send + Sync {
     fn load_separate_state(&self, store: Store) -> Arc<dyn SharedState>;
     fn is_irrevocable(&self, command: &[u8]) -> bool;
     fn find_next_aggregator_key(&self, command: &[u8]) -> Option<PublicKey>;
+    fn get_flush_delay(&self) -> Duration;
     fn get_active_version(&self) -> &Arc<ActiveVersion>;
 }
 
@@ -90,6 +107,11 @@ pub(crate) trait LockedState: Send {
     fn apply_proposal(&mut self, proposal: &Proposal) -> Output;
     fn can_apply_inline(&self, command: &[u8]) -> bool;
     fn find_offload_limit(&self) -> u64;
+    fn has_seen_aggregator_key(
+        &self,
+        network: NetworkId,
+        key: PublicKey,
+    ) -> BoxFuture<'static, bool>;
     fn get_applied_mark(&self) -> Option<AppliedMark>;
     fn prepare_flush(&mut self);
     /// Replaces the store, and the machine with one that is loaded from it.
@@ -138,6 +160,10 @@ impl<M: StateMachine> SharedState for TypedState<M> {
     fn find_next_aggregator_key(&self, command: &[u8]) -> Option<PublicKey> {
         M::find_next_aggregator_key(command)
     }
+
+    fn get_flush_delay(&self) -> Duration {
+        M::FLUSH_DELAY
+    }
 }
 
 impl<M: StateMachine> LockedState for TypedGuard<M> {
@@ -158,6 +184,14 @@ impl<M: StateMachine> LockedState for TypedGuard<M> {
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {
         self.state.machine.get_applied_mark()
+    }
+
+    fn has_seen_aggregator_key(
+        &self,
+        network: NetworkId,
+        key: PublicKey,
+    ) -> BoxFuture<'static, bool> {
+        self.state.machine.has_seen_aggregator_key(&self.state.store, network, key)
     }
 
     fn find_offload_limit(&self) -> u64 {

@@ -90,26 +90,15 @@ pub(crate) fn lose_disks_and_recover(cluster: &mut Cluster) {
     survivors.retain(|node| !lost_nodes.contains(node));
     stop_nodes(cluster, &survivors);
     let mut copies = export_disks(cluster, &survivors);
-    let from_disks = assemble_backup(cluster, copies.clone());
-    // A disk's aggregator state cannot go back, and may be newer than the end of a chain's log there.
-    let are_disks_complete = from_disks.is_some();
-    let reads_archive =
-        disaster != Disaster::LargerSite || draw_fault(cluster, random, "disks and the archive");
-    if disaster == Disaster::LargerSite {
-        add_count(
-            cluster,
-            format!("run: surviving disks hold a complete cut: {are_disks_complete}"),
-        );
-    }
-    let (choice, backups) = from_disks.filter(|_| !reads_archive).unwrap_or_else(|| {
+    if disaster != Disaster::LargerSite || draw_fault(cluster, random, "disks and the archive") {
         copies.extend(read_archive(cluster));
-        assemble_backup(cluster, copies).expect("no cut has every chain")
-    });
+    }
+    let (choice, backups) = assemble_backup(cluster, copies);
     let cut = samples.iter().rfind(|sample| sample.sequence <= choice.checkpoint.sequence);
     let cut = cut.expect("the cut is older than one that the archiver has reported").start;
     let lost_ms = lost_at_ms - cut.elapsed_ms;
     assert!(
-        lost_ms <= MAX_LOSS_MS || is_archive_impaired && !are_disks_complete,
+        lost_ms <= MAX_LOSS_MS || is_archive_impaired && disaster != Disaster::LargerSite,
         "the recovery loses {lost_ms} ms"
     );
     cluster.history.lock().discard_answers_after(cut);
@@ -251,7 +240,7 @@ fn find_copy<'a>(
 fn assemble_backup(
     cluster: &mut Cluster,
     copies: Vec<(GroupId, GroupCopy)>,
-) -> Option<(CutChoice, Vec<(GroupId, GroupCopy)>)> {
+) -> (CutChoice, Vec<(GroupId, GroupCopy)>) {
     run_step(cluster, "assembling a backup", async |client, programs| {
         let (mut chain_copies, mut aggregator_copies) = (Vec::new(), Vec::new());
         for (group, copy) in copies {
@@ -273,7 +262,7 @@ fn assemble_backup(
             choices.extend(list_cut_choices(&directory, genesis, has_header).await.unwrap());
             choice_copies.resize(choices.len(), copy);
         }
-        let index = select_cut(&choices, |_| false)?;
+        let index = select_cut(&choices, |_| false).expect("no cut has every chain");
         let mut editor = BackupEditor::with_max_index(choices[index].log_index);
         let chunks: Vec<BackupChunk> = decode(choice_copies[index]).unwrap();
         let mut chunks =
@@ -288,7 +277,7 @@ fn assemble_backup(
                 find_copy(&chain_copies, (header.chain, header.height, &header.compute_hash()));
             backups.push((GroupId::Chain(header.chain), copy.expect("the cut has it").clone()));
         }
-        Some((choices.swap_remove(index), backups))
+        (choices.swap_remove(index), backups)
     })
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::encode;
+use buttonwood_protocol::{PublicKey, encode};
 
 use crate::Role;
 use crate::context::ReplicaContext;
@@ -25,7 +25,7 @@ pub(crate) struct LegacyLog {
     flushed_id: Option<LogId>,
     /// False for a log that was restored from a backup, which may end anywhere.
     has_vote: bool,
-    has_retired_key: bool,
+    rotated_key: Option<PublicKey>,
     samples: Vec<(LogId, u32)>,
     pub has_diverged: bool,
 }
@@ -44,9 +44,41 @@ pub(crate) enum LegacyConflict {
     UnprovenTail { peer: u8, id: LogId },
 }
 
-/// Returns whether this node's registry has rotated the aggregator's key, as each recovery does.
-fn has_retired_key(peers: &Peers) -> bool {
-    peers.endpoint.get_aggregator_keys().len() > 1
+/// What the rotations of the aggregator's key say about the most recent log. Each recovery is one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RotationEvidence {
+    NoRotation,
+    /// Its state has seen the latest key that any replica knows, so it is not a discarded one.
+    FollowsLastRotation,
+    MayPrecedeRecovery,
+}
+
+/// Returns the aggregator's key in this node's registry, unless that is the first.
+fn find_rotated_key(peers: &Peers) -> Option<PublicKey> {
+    peers.endpoint.get_aggregator_keys().iter().skip(1).next_back().copied()
+}
+
+async fn find_rotation_evidence(
+    context: &ReplicaContext,
+    is_damaged: bool,
+    peers: &[(u8, LegacyLog)],
+) -> RotationEvidence {
+    let (endpoint, own_key) = (&context.peers.endpoint, find_rotated_key(&context.peers));
+    let peer_keys = Vec::from_iter(peers.iter().filter_map(|(_, log)| log.rotated_key));
+    let known_keys = endpoint.get_aggregator_keys();
+    match own_key {
+        None if peer_keys.is_empty() => RotationEvidence::NoRotation,
+        Some(key) if !is_damaged && peer_keys.iter().all(|it| known_keys.contains(it)) => {
+            let state = context.state.lock_state().await;
+            let check = state.has_seen_aggregator_key(endpoint.get_network_id(), key);
+            drop(state);
+            match check.await {
+                true => RotationEvidence::FollowsLastRotation,
+                false => RotationEvidence::MayPrecedeRecovery,
+            }
+        }
+        _ => RotationEvidence::MayPrecedeRecovery,
+    }
 }
 
 /// Returns the checksum of each of the entries `ids` that `log` has.
@@ -84,40 +116,34 @@ impl LegacyLog {
             flushed_id,
             has_diverged,
             has_vote: log.get_vote().is_some(),
-            has_retired_key: has_retired_key(&context.peers),
+            rotated_key: find_rotated_key(&context.peers),
             samples,
         })
     }
 }
 
-/// Checks that the log of `own`, the most recent of its group, continues the logs of `peers`.
+/// Checks that this replica's log, the most recent of its group, continues the logs of `peers`.
 pub(crate) async fn check_legacy_logs(
-    own: &Peers,
+    context: &ReplicaContext,
     is_damaged: bool,
     peers: &[(u8, LegacyLog)],
 ) -> Result<(), LegacyConflict> {
-    let log = &own.log;
-    let may_have_recovered = has_retired_key(own) || peers.iter().any(|(_, it)| it.has_retired_key);
+    let (log, evidence) =
+        (&context.peers.log, find_rotation_evidence(context, is_damaged, peers).await);
     // The log of a damaged replica may have gaps, which look like a conflict.
-    if is_damaged && !may_have_recovered {
+    if is_damaged && evidence == RotationEvidence::NoRotation {
         return Ok(());
     }
     let ids = peers.iter().flat_map(|(_, peer)| &peer.samples).map(|(id, _)| *id).collect();
     let own_samples = read_checksums(log, ids).await;
-    compare_logs(
-        log.get_purged_id(),
-        |id| log.contains_entry(id),
-        &own_samples,
-        may_have_recovered,
-        peers,
-    )
+    compare_logs(log.get_purged_id(), |id| log.contains_entry(id), &own_samples, evidence, peers)
 }
 
 fn compare_logs(
     purged_id: Option<LogId>,
     contains_entry: impl Fn(LogId) -> bool,
     own_samples: &[(LogId, u32)],
-    may_have_recovered: bool,
+    evidence: RotationEvidence,
     peers: &[(u8, LegacyLog)],
 ) -> Result<(), LegacyConflict> {
     let has_entry = |id| purged_id == Some(id) || contains_entry(id);
@@ -137,9 +163,13 @@ fn compare_logs(
     // One of two voters has all that is committed. A single one may lag by any distance.
     let voters = Vec::from_iter(peers.iter().filter(|(_, log)| log.has_vote));
     // After a recovery, a voter that seems to lag, or to be deposed, may be the only sound one.
-    if may_have_recovered
-        && let Some((peer, log)) = voters.iter().find(|(_, log)| !has_entry(log.last_id))
-    {
+    let is_proven = |id| match evidence {
+        RotationEvidence::NoRotation => true,
+        // A snapshot replaces all of such a peer's data, whichever history that has.
+        RotationEvidence::FollowsLastRotation => has_entry(id) || may_be_purged(id),
+        RotationEvidence::MayPrecedeRecovery => has_entry(id),
+    };
+    if let Some((peer, log)) = voters.iter().find(|(_, log)| !is_proven(log.last_id)) {
         return Err(LegacyConflict::UnprovenTail { peer: *peer, id: log.last_id });
     }
     let is_continued = |id| has_entry(id) || voters.len() == 1 && may_be_purged(id);
@@ -156,18 +186,18 @@ mod tests {
 
     /// Has the entries 11 to 20 of term 2 and 21 to 30 of term 3. An entry's checksum is its index.
     fn compare_with_own_log(peers: [LegacyLog; 2]) -> Result<(), LegacyConflict> {
+        compare_with_evidence(RotationEvidence::NoRotation, peers)
+    }
+
+    fn compare_with_evidence(
+        evidence: RotationEvidence,
+        peers: [LegacyLog; 2],
+    ) -> Result<(), LegacyConflict> {
         let build_sample = |index| (LogId { term: 2 + u64::from(index > 20), index }, index as u32);
         let samples = Vec::from_iter((11..=30).map(build_sample));
         let contains_entry = |id| samples.iter().any(|sample| sample.0 == id);
-        let may_have_recovered = peers.iter().any(|peer| peer.has_retired_key);
         let peers = Vec::from_iter((1..).zip(peers));
-        compare_logs(
-            Some(LogId { term: 2, index: 10 }),
-            contains_entry,
-            &samples,
-            may_have_recovered,
-            &peers,
-        )
+        compare_logs(Some(LogId { term: 2, index: 10 }), contains_entry, &samples, evidence, &peers)
     }
 
     fn build_log(term: u64, index: u64) -> LegacyLog {
@@ -177,7 +207,7 @@ mod tests {
             last_id,
             flushed_id: None,
             has_vote: true,
-            has_retired_key: false,
+            rotated_key: None,
             samples,
             has_diverged: false,
         }
@@ -198,26 +228,26 @@ mod tests {
         }
     }
 
-    /// Expected failure. A rotation of the key cannot be told from a recovery.
     #[test]
-    #[should_panic(expected = "a lagging replica stops its group")]
-    fn known_issue_h119_a_lagging_peer_is_continued_after_a_mere_rotation() {
-        let lagging = LegacyLog { has_retired_key: true, ..build_log(2, 5) };
-        let result = compare_with_own_log([lagging, build_log(3, 30)]);
-        assert!(result.is_ok(), "a lagging replica stops its group");
+    fn a_log_from_after_the_last_rotation_continues_a_lagging_peer_but_no_other_tail() {
+        let compare = |peer| {
+            compare_with_evidence(RotationEvidence::FollowsLastRotation, [peer, build_log(3, 30)])
+        };
+        assert_eq!(compare(build_log(2, 5)), Ok(()));
+        let id = LogId { term: 2, index: 25 };
+        assert_eq!(compare(build_log(2, 25)), Err(UnprovenTail { peer: 1, id }));
     }
 
     #[test]
     fn after_a_possible_recovery_a_log_must_have_the_last_entry_of_each_voter() {
-        let build_peer =
-            |term, index| LegacyLog { has_retired_key: true, ..build_log(term, index) };
-        let restored = LegacyLog { has_vote: false, ..build_peer(1, 5) };
+        let compare = |peers| compare_with_evidence(RotationEvidence::MayPrecedeRecovery, peers);
+        let restored = LegacyLog { has_vote: false, ..build_log(1, 5) };
         for third in [build_log(3, 30), restored] {
             for (term, index) in [(2, 5), (2, 25)] {
-                let result = compare_with_own_log([build_peer(term, index), third.clone()]);
+                let result = compare([build_log(term, index), third.clone()]);
                 assert_eq!(result, Err(UnprovenTail { peer: 1, id: LogId { term, index } }));
             }
-            assert_eq!(compare_with_own_log([build_peer(2, 15), third]), Ok(()));
+            assert_eq!(compare([build_log(2, 15), third]), Ok(()));
         }
     }
 

@@ -21,7 +21,7 @@ fn each_disaster_after_random_faults_keeps_every_invariant() {
     }
     for name in [
         "fault: disaster: EveryDisk",
-        "run: surviving disks hold a complete cut: true",
+        "fault: disaster: LargerSite",
         "run: chains rebuilt from the archive",
         "fault: object store",
     ] {
