@@ -73,15 +73,19 @@ impl ChainPair {
     }
 
     /// Leaves out the rows that locate records, whose lengths differ.
-    fn check_tables(&mut self) {
+    /// With `masks_posting_offsets`, [`Self::check_searches`] must compare the postings in the archive.
+    fn check_tables(&mut self, masks_posting_offsets: bool) {
         let [expected, actual] = [&mut self.old, &mut self.rows].map(|chain| {
             let mut rows: Vec<(Key, Value)> = chain.list_rows();
             rows.retain(|(key, _)| {
                 ![EPOCHS.prefix, CERTIFICATES.prefix, BLOCKS.prefix].contains(&key[0])
             });
-            // `check_searches` compares the postings that these locate in the archive.
             let locators = rows.iter_mut().filter(|(key, _)| {
-                matches!(key[..], [ENTRY_INDEX_PREFIX, PAGE_ROW_KIND | ARCHIVED_ROW_KIND, ..])
+                masks_posting_offsets
+                    && matches!(
+                        key[..],
+                        [ENTRY_INDEX_PREFIX, PAGE_ROW_KIND | ARCHIVED_ROW_KIND, ..]
+                    )
             });
             locators.for_each(|(_, value)| *value = Value::new(&[]));
             rows
@@ -295,7 +299,7 @@ fn compare_entry_forms(seed_offset: u64) -> ChainPair {
             seed > 18 || seed % 5 == 0,
         );
     }
-    pair.check_tables();
+    pair.check_tables(true);
     pair.check_searches();
     let mut archived_count = 0;
     for (certificate, epoch) in pair.old.certificates.iter().zip(&pair.epochs) {
@@ -339,7 +343,7 @@ fn epochs_in_rows_are_reloaded_and_undone_like_those_of_old_entries() {
             encodings
         });
         assert!(actual == expected, "height {height}");
-        pair.check_tables();
+        pair.check_tables(false);
     }
 }
 
