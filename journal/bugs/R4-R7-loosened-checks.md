@@ -15,16 +15,28 @@ for 2 s after a client has seen the rotation, which is the sequencer's lease. `a
 covers a rotation that nobody publishes. The SDK still reports such an answer as `UNAVAILABLE` for 20 s. That hides nothing from `retriable_errors`,
 because no scenario of the benchmark rotates the aggregator's key.
 
-**Open.** Seed 500640 on e35e78a showed such an answer 8 s after a rotation whose command was killed, while the aggregator had no leader. Gateways also renew the lease, and they can have missed the rotation too.
-That cause is inferred from the seed's log; `known_issue_r5_a_chain_without_the_aggregator_serves_no_certificate_without_its_proof` shows the mechanism. A chain that knew the rotation could not fetch the proof either, so the client gets
-a retriable error in both cases. Ending the gateways' renewal would stop all reads during an outage of the aggregator. The simulation's check is unchanged, and still fails on such seeds.
+Seed 500640 on e35e78a showed such an answer 8 s after a rotation whose command was killed, while the aggregator had no leader. Gateways also renew the lease, and they had missed the rotation too.
+
+**Fix.** `rotate-key aggregator` announces the version to a majority of the gateways before it sends the update. Until such a gateway has that version, it answers no chain's pull, and fetches the registry every 500 ms.
+Any half of the gateways includes one of them. The check is unchanged. Test: `a_chain_without_the_aggregator_serves_no_certificate_without_its_proof`, which now kills the real command after its commit.
+
+| Other option | Why not |
+|---|---|
+| End the gateways' renewal of the lease | All reads would stop during an outage of the aggregator |
+| The aggregator pushes a rotation after its commit | It only narrows the interval |
+| The aggregator withholds a committed rotation until the gateways have it | A stolen key's rotation would stop the network while they are down |
+
+The rotation now needs that majority, unless it is forced. An announcement that is never followed up lasts 10 minutes, in which reads do not outlast an outage. It is kept in memory only, so a gateway that
+restarts and then reaches no aggregator replica forgets it. A client that knows the rotation then gets a retriable error, as it does with the fix.
 
 ## A wrong check of waiting requests
 
 Seed 500186 on e35e78a failed because the check after an undecided expiry took a follower's `NOT_SEQUENCER` for a waiting request. Some calls go once to a random replica, and that answer named the sequencer.
 The check now skips only such redirects. A reviewer, a model, noted that a loop of redirects would pass it; the settlement that follows would not.
 
-**Untraced.** With `--recovery`, seed 600075 on 241f86c fails the same check, because another call to chain 0 timed out while an expiry was undecided. It has no expected failure.
+With `--recovery`, seed 600075 on 241f86c failed the same check, because a call to chain 0 timed out. A replay that printed each call showed a claim that the simulated client itself gave up after 290 ms,
+as it does with one gateway call in eight. Its retry succeeded in 310 ms. It was that late because a chain at the fixed cadence had only then answered its withdrawal. So the system had no fault, and an injected one had not been healed.
+Those short timeouts now end before the 20 s that the check reads. The check is unchanged.
 
 ## R6: time, corruption and overload
 

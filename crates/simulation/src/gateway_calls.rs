@@ -36,7 +36,7 @@ use crate::cluster::GATEWAYS;
 /// Above the time within which a gateway answers every call.
 const CALL_TIMEOUT_MS: u64 = 20_000;
 /// Some calls time out within this, so that their retries race them.
-const MAX_SHORT_TIMEOUT_MS: u64 = 1_000;
+pub(crate) const MAX_SHORT_TIMEOUT_MS: u64 = 1_000;
 
 /// What a response about one chain also says about others.
 type ImpliedCalls = Vec<(ChainId, ChainRequest, ChainReply)>;
@@ -280,7 +280,9 @@ impl Client {
         request: impl Message,
         request_timeout_ms: Option<u32>,
     ) -> Result<R, ApiError> {
-        let timeout_ms = match request_timeout_ms.is_none() && self.draw_below(8) == 0 {
+        let may_give_up =
+            request_timeout_ms.is_none() && !self.history.lock().has_ended_short_timeouts;
+        let timeout_ms = match may_give_up && self.draw_below(8) == 0 {
             true => self.draw_below(MAX_SHORT_TIMEOUT_MS),
             false => CALL_TIMEOUT_MS,
         };

@@ -10,6 +10,10 @@ use std::thread;
 use buttonwood_simulation::{Configuration, Counters, Report, run_seed};
 use clap::Parser;
 
+/// The system's allocator takes a ninth of a seed's CPU time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const COMMAND: &str = "cargo run --profile simulation -p buttonwood-simulation --";
 
 /// Runs the real nodes under a seeded network, clock and disk, and checks every invariant.

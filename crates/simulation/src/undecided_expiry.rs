@@ -15,6 +15,7 @@ use buttonwood_transport::testing::list_replicas;
 use tokio::time::sleep;
 
 use crate::cluster::TASK_TIMEOUT;
+use crate::gateway_calls::MAX_SHORT_TIMEOUT_MS;
 use crate::settlement::{ChainActivity, settle_with_activity};
 use crate::{ClockFaults, Cluster, Workload, get_token};
 
@@ -40,10 +41,17 @@ pub fn resolve_undecided_expiries(
         return;
     }
     let deadline = cluster.simulation.get_elapsed() + TASK_TIMEOUT;
-    cluster.wait_until("answering without the operator", |cluster| {
-        workload.is_finished() || cluster.simulation.get_elapsed() >= deadline
-    });
+    let wait_until = |cluster: &mut Cluster, time| {
+        cluster.wait_until("answering without the operator", |cluster| {
+            workload.is_finished() || cluster.simulation.get_elapsed() >= time
+        });
+    };
+    wait_until(cluster, deadline - Duration::from_millis(RETRY_WINDOW_MS + MAX_SHORT_TIMEOUT_MS));
+    // A client's short timeout is an injected fault, and the check allows no error of an unaffected call.
+    cluster.history.lock().has_ended_short_timeouts = true;
+    wait_until(cluster, deadline);
     if workload.is_finished() {
+        cluster.history.lock().has_ended_short_timeouts = false;
         return;
     }
     let counter = "run: expiry undecided until the operator acted";
@@ -51,6 +59,7 @@ pub fn resolve_undecided_expiries(
     offsets_ms.resize(machines.len(), 0);
     offsets_ms.sort_unstable();
     check_waiting_requests(cluster, offsets_ms[1]);
+    cluster.history.lock().has_ended_short_timeouts = false;
     cluster.run_as_operator("transferring beside an undecided expiry", |client| async move {
         for chain in client.network.list_chains() {
             let (recipient, token) = (client.get_wallet(1), get_token(chain));
