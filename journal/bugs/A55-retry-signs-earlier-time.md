@@ -32,6 +32,16 @@ So it breaks a program that follows the documents of 0.2.0, and still leaves a c
 
 **Cost.** A client that signs given ids makes up to one `GetNetworkInfo` a second, and a signing may wait for it. While the aggregator is down, such a signing fails as retriable at once instead of after a minute.
 
-**Open.** A retry that is signed within 1 s of the other client's signing: `clients/immediate_retry_signs_earlier_time.mjs` is its expected failure. A client's second signing from one checkpoint is also 1 ms later than another client's first.
+**With the key.** TypeScript now has `submitWithRenewal`, as Rust has. It signs again after a refusal, from a new read, so that refusal covers every earlier signing. That script passes with `--renewal`.
+These ways to make a plain `submit` do that were weighed by reading, and not built:
+
+| Option | Why not |
+|---|---|
+| `submit` remembers the signer of `signAction` | A program that stores the signed bytes and crashes would get a final error for them, while a signing that it does not know is in flight. That is the same bug. |
+| It renews with a guard that is always false, so the renewal cannot execute | The chain would answer every repeat with `PRECONDITION_FAILED` instead of the real cause |
+| Round the time to 10 s, and read only near a boundary | That evades the argument above, but another client's second signing is then later than a retry for 10 s instead of 1 s |
+| A flag in the request makes the chain extend its record to a lifetime from now | **Exact, and needs no key.** It changes the API, the packed stream and the sequencer. |
+
+**Open.** With a plain `submit`, a retry that is signed within 1 s of the other client's signing: `clients/immediate_retry_signs_earlier_time.mjs` is its expected failure. A client's second signing from one checkpoint is also 1 ms later than another client's first.
 
 **Tests.** `a_running_client_signs_a_retry_with_no_earlier_time_than_another_client`, and its namesake in TypeScript. Both failed without the fix.

@@ -1,6 +1,7 @@
 // SDK-5: a client signs a given id from a checkpoint that it read up to 1 s ago. So a retry within a
 // second of another client's signing can have an earlier time, and its final error does not cover that one.
 // The first signing is held back until after that error. In the control the retry follows it by over 1 s.
+// With --renewal it is submitted with `submitWithRenewal`.
 
 import { importSdk, isControl, runScript, sleep, startDevnet } from "../harness/sdk.mjs";
 
@@ -29,8 +30,9 @@ await runScript(async () => {
     retry = await retryWorker.signAction(payer, 0, buildAction(alice.address), options);
     if (isControl || retry.operation.validUntilMs < first.operation.validUntilMs) break;
   }
+  const renews = (client) => client === retryWorker && process.argv.includes("--renewal");
   const submitSigning = (client, signed) =>
-    client.submit(signed).then(
+    (renews(client) ? client.submitWithRenewal(payer, signed) : client.submit(signed)).then(
       () => "a receipt",
       (error) => error.code,
     );

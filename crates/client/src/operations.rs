@@ -67,7 +67,14 @@ impl Client {
         signed: SignedOperation,
     ) -> Result<OperationReceipt, ApiError> {
         use ErrorCode::{InvalidAddress, InvalidSignature, TransferIdConflict};
-        let Operation { chain, transfer_id, action, .. } = signed.operation.clone();
+        if signed.compute_sender() != wallet.get_address() {
+            return Err(ApiError::new(
+                ErrorCode::InvalidArgument,
+                "wallet is not the operation's signer",
+            ));
+        }
+        let operation = signed.operation.clone();
+        let Operation { chain, transfer_id, .. } = operation;
         // A paused chain stops answering submissions, but still has its receipts.
         if self.is_chain_paused(chain)
             && let Ok(Some(receipt)) =
@@ -89,7 +96,9 @@ impl Client {
         self.verifier.discard_clock_reading();
         let renewal = async {
             self.read_clock().await.map_err(mark_undecided)?;
-            self.submit(wallet.sign_unchecked(self, chain, transfer_id, action).await?).await
+            let valid_until_ms = self.choose_from_cached_clock(transfer_id).await?;
+            let renewed = Operation { valid_until_ms, ..operation };
+            self.submit(wallet.sign_operation(self.get_network_id(), renewed)).await
         };
         Box::pin(renewal).await
     }

@@ -63,7 +63,10 @@ impl Client {
     }
 
     /// Uses a checkpoint that was read within a minute.
-    async fn choose_from_cached_clock(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
+    pub(crate) async fn choose_from_cached_clock(
+        &self,
+        transfer_id: TransferId,
+    ) -> Result<u64, ApiError> {
         // With the time since that checkpoint added, a later process could choose an earlier time.
         let lifetime_ms = DEFAULT_OPERATION_LIFETIME.as_millis() as u64;
         let default_ms = self.read_clock().await?.time_ms.saturating_add(lifetime_ms);

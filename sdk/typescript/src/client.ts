@@ -75,6 +75,8 @@ import {
 } from "./wallet.js";
 
 const DEFAULT_LIFETIME_MS = 300_000;
+/** No later signing can avoid these. */
+const CODES_OF_EVERY_SIGNING = ["INVALID_ADDRESS", "INVALID_SIGNATURE", "TRANSFER_ID_CONFLICT"];
 /** For each chain. An operation's timeout starts only when it enters this window. */
 const MAX_BATCH_OPERATIONS_IN_FLIGHT = 4000;
 /** A wait at the server leaves a quarter of its attempt's time for the answer, and takes at most this. */
@@ -223,6 +225,19 @@ export class Client {
       const reason = `${refusal.reason}; an earlier signing of this transferId may still execute`;
       throw new ButtonwoodError(refusal.code, reason, { retriable: true });
     }
+    const validUntilMs = await this.#chooseValidUntilMs(transferId, options);
+    const operation = {
+      chain,
+      transferId,
+      validUntilMs,
+      action,
+      ...(options.guard && { guard: options.guard }),
+    };
+    return signOperation(this.registry.networkId, wallet, operation);
+  }
+
+  async #chooseValidUntilMs(transferId: string, options: SignOptions): Promise<bigint> {
+    const { lifetimeMs = DEFAULT_LIFETIME_MS } = options;
     // Another client may have signed a given id, and a refusal covers only earlier times.
     const retriedAt = options.transferId === undefined ? undefined : readLocalTime();
     const timeMs =
@@ -234,15 +249,7 @@ export class Client {
     const checkpointTimeMs =
       lifetimeMs >= DEFAULT_LIFETIME_MS ? this.#verifier.getCheckpointTimeMs() : undefined;
     const requestedMs = (checkpointTimeMs ?? timeMs) + BigInt(lifetimeMs);
-    const validUntilMs = this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
-    const operation = {
-      chain,
-      transferId,
-      validUntilMs,
-      action,
-      ...(options.guard && { guard: options.guard }),
-    };
-    return signOperation(this.registry.networkId, wallet, operation);
+    return this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
   }
 
   /** Asks only `source`, so that no destination can influence the result. */
@@ -266,6 +273,41 @@ export class Client {
    */
   async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
     return this.#submitEncoded(encodeSignedOperation(signed), options);
+  }
+
+  /**
+   * `submit` for a transfer id that may have other signings. If a later signing could avoid the final
+   * error, `wallet` signs once more, with the default lifetime. So the error is not that of an
+   * earlier refusal, and it holds for every earlier signing with at most that lifetime.
+   */
+  async submitWithRenewal(
+    wallet: Signer,
+    signed: SignedOperation,
+    options?: CallOptions,
+  ): Promise<OperationReceipt> {
+    const encoded = encodeSignedOperation(signed);
+    if (hex.encode(wallet.publicKey) !== hex.encode(signed.signer.key)) {
+      throw new ButtonwoodError("INVALID_ARGUMENT", "wallet is not the operation's signer");
+    }
+    try {
+      return await this.#submitEncoded(encoded, options);
+    } catch (error) {
+      const isFinal = error instanceof ButtonwoodError && !error.retriable;
+      if (!isFinal || CODES_OF_EVERY_SIGNING.includes(error.code)) throw error;
+    }
+    // Another client may have read a later checkpoint, but none after the one that is read now.
+    this.#verifier.discardClockReading();
+    const { operation } = decodeSignedOperation(encoded);
+    const { transferId } = operation;
+    const validUntilMs = await this.#chooseValidUntilMs(transferId, {
+      ...options,
+      transferId,
+    }).catch(throwAsRetriable);
+    const { networkId } = this.registry;
+    return this.submit(
+      await signOperation(networkId, wallet, { ...operation, validUntilMs }),
+      options,
+    );
   }
 
   /** Takes bytes, which the caller cannot change during the call. */

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use buttonwood_client::payout::{PaymentStatus, Payout, PayoutError, PayoutOptions, PayoutRow};
 use buttonwood_client::protocol::*;
-use buttonwood_client::{Client, ErrorCode};
+use buttonwood_client::{Client, ErrorCode, Wallet};
 use futures::FutureExt;
 
 use crate::mock_server::*;
@@ -91,6 +91,21 @@ async fn a_pending_row_cannot_execute_without_its_record_or_under_another_part_s
         let error = client.submit(row_signings[5].clone()).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::PreconditionFailed);
     }
+}
+
+#[tokio::test]
+async fn a_renewal_keeps_the_guard_and_the_signer() {
+    let guarded_row = record_signings(1).await.pop().unwrap();
+    let (server, client) = recover_with(&[], 100).await;
+    let cases = [
+        (get_wallet(), ErrorCode::PreconditionFailed),
+        (Wallet::generate(), ErrorCode::InvalidArgument),
+    ];
+    for (wallet, expected_code) in cases {
+        let error = client.submit_with_renewal(&wallet, guarded_row.clone()).await.unwrap_err();
+        assert_eq!(error.code, expected_code);
+    }
+    assert_eq!(list_paid_amounts(&server), [0; 0]);
 }
 
 #[tokio::test]
