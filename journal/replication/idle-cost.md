@@ -41,6 +41,9 @@ A gateway's survey asks 50 chains a second, so it is a much larger part of this 
 
 The changes' CPU times were not separated.
 
+**A cost.** A follower that holds a commit back may now learn of the next one later. In a model with Poisson epochs at 2 to 4 a second, a group has a follower that is over 1 s behind for 1.5% of the time, instead of 0.9%.
+The operator's commands then repeat their check. At 0.5 and at 8 epochs a second that share fell.
+
 **The new phases exposed a race in failover.** After a leader's crash the first candidate sent one pre-vote. A voter on a slow host refused it because it had not dropped its lease yet, and 200 ms later won
 the election itself. `election_ends_on_the_fast_follower` caught that with one of its eight seeds. The first candidate now repeats its pre-vote after 100 ms.
 

@@ -41,8 +41,8 @@ The allocator is 10% across these.
 
 | Change | Leader | Both followers | |
 |---|---|---|---|
-| Followers apply every 3 s instead of 0.5 | -1% | **-11%** | Rejected, at 2% of the whole. With 2 s, six tests of moves failed: the operator's commands count a follower as caught up only within 1 s. |
-| One copy of the connection's and TLS's code for all services, handlers' futures boxed, and [fewer heartbeats and timers](idle-cost.md) | -3% | -2% | Adopted. They were measured together. The code shrank by 2 MB. |
+| Followers apply every 3 s instead of 0.5 | -1% | **-11%** | Rejected, at 2% of the whole. With 2 s, six tests of moves and six of damaged files failed. The operator's commands count a follower as caught up only within 1 s, so their status call would first have to suspend the batching. |
+| One copy of the connection's and TLS's code for all services, handlers' futures boxed, and [fewer heartbeats and timers](idle-cost.md) | -3% | -2% | Adopted. They were measured together. |
 | A lazy follower's batches every 680 ms instead of 500 | | | Adopted by count: a quarter fewer syncs, and it still needs no heartbeat |
 | A checker spaces its batches by a quarter of the answer time, up to 10 ms | | | Adopted by count: with answers after 40 ms, 100 batches a second instead of up to 1,000 |
 | Stacks of freed blocks in front of glibc, which read no header and no link | -2% | -3% | Rejected. The allocator's share fell from 10% to 4%, and most of the misses moved to the blocks' users. It is 150 lines of `unsafe`. |
@@ -57,7 +57,7 @@ the libraries' part of a chain's code. Three attempts on the data side gained 0 
 **CPU.** An epoch passes through several hundred kilobytes of code once, and no step of it can go. Halving that means a second, hand-packed path for small epochs without openraft, RPC tasks and the store, as the skeleton had. That
 duplicates the logic that moves money, and needs a Raft library without IO, which [the gate](raft-gate.md) did not find.
 
-**Bytes.** By count, from an entry of about 4 KB for 3.4 transfers:
+**Bytes.** An estimate that divides the measured total, with 3.4 transfers and 2.15 writes for an epoch:
 
 | For a transfer | kB | |
 |---|---|---|
