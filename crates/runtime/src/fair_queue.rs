@@ -48,15 +48,26 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         if !self.has_capacity(&key, cost) {
             return Err(item);
         }
+        self.add_cost(key, cost).push_back((cost, item));
+        Ok(())
+    }
+
+    /// Queues `item` at the cost of 1 before the other items of `key`, whatever the limits. The caller
+    /// bounds such items.
+    pub fn push_front(&mut self, key: K, item: T) {
+        self.add_cost(key, 1).push_front((1, item));
+    }
+
+    /// Counts one more item of `key`, and returns the list that gets it.
+    fn add_cost(&mut self, key: K, cost: u64) -> &mut VecDeque<(u64, T)> {
         let queue = self.queues.entry(key).or_insert_with_key(|key| {
             self.round.push_back(key.clone());
             KeyQueue { items: VecDeque::new(), queued_cost: 0, deficit: self.limits.quantum }
         });
-        queue.items.push_back((cost, item));
         queue.queued_cost += cost;
         self.queued_cost += cost;
         self.item_count += 1;
-        Ok(())
+        &mut queue.items
     }
 
     /// Returns whether `push` would admit an item of this `key` and `cost`.

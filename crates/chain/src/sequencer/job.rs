@@ -67,8 +67,20 @@ pub struct OperationDecisions {
     /// Notified, before any commit, once the executor has decided every operation. It is dropped instead
     /// if one has a retriable error.
     pub execution_sender: Option<oneshot::Sender<()>>,
-    /// About how many jobs the call has after its first. It is 0 in the later ones.
-    pub later_job_count: u64,
+    pub call_part: CallPart,
+}
+
+/// A call waits for its turn once, with the cost of all its jobs.
+#[derive(Clone, Copy)]
+pub enum CallPart {
+    First { later_cost: u64 },
+    Later,
+}
+
+impl Default for CallPart {
+    fn default() -> Self {
+        Self::First { later_cost: 0 }
+    }
 }
 
 /// Tells a repeat from a conflict.
@@ -194,15 +206,21 @@ impl PendingReply {
     }
 }
 
+impl CallPart {
+    pub fn from_later_operations(operations: &[SignedOperation]) -> Self {
+        Self::First { later_cost: compute_cost(operations) }
+    }
+}
+
+fn compute_cost(operations: &[SignedOperation]) -> u64 {
+    operations.iter().map(|signed| signed.operation.get_outputs().len().max(1) as u64).sum()
+}
+
 impl Job {
     /// Returns the job's cost in the fair queues: about one for each exit.
     pub fn get_cost(&self) -> u64 {
         match self {
-            Self::Operations(job) => {
-                let operations = job.operations.as_slice().iter();
-                let costs = operations.map(|signed| signed.operation.get_outputs().len().max(1));
-                costs.sum::<usize>().max(1) as u64
-            }
+            Self::Operations(job) => compute_cost(job.operations.as_slice()).max(1),
             Self::Claims(job) => job.bundle.exits.len() as u64 + BUNDLE_CREDIT_OVERHEAD,
         }
     }

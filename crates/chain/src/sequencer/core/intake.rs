@@ -13,7 +13,7 @@ use buttonwood_runtime::{FairQueue, FairQueueLimits};
 use tokio::time::Instant;
 
 use super::service_rate::ServiceRate;
-use crate::sequencer::job::{ClaimJob, Job, PendingReply};
+use crate::sequencer::job::{CallPart, ClaimJob, Job, PendingReply};
 
 /// The cost that one core verifies at a time: large enough for batch verification to pay.
 pub const CHUNK_COST: u64 = 512;
@@ -37,6 +37,8 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
 /// The limits of a burst, and the least hard limits. The call budget bounds the memory of larger ones.
 const REQUEST_LIMITS: FairQueueLimits =
     FairQueueLimits { per_key_cost: 65_536, total_cost: 131_072, quantum: 64 };
+/// With its first job, any call stays within the hard limit of one client.
+const MAX_PREPAID_COST: u64 = REQUEST_LIMITS.per_key_cost / 2;
 
 pub struct Intake {
     chain: ChainId,
@@ -73,22 +75,26 @@ impl Intake {
         job: Job,
         now: Instant,
     ) -> Option<PendingReply> {
+        let call_part = match &job {
+            Job::Operations(job) => job.decisions.call_part,
+            Job::Claims(_) => CallPart::default(),
+        };
+        let CallPart::First { later_cost } = call_part else {
+            // The first job has paid for it, and was ahead of the client's other calls.
+            self.requests.push_front(client, job);
+            return None;
+        };
+        let cost = job.get_cost() + later_cost.min(MAX_PREPAID_COST);
         let [limit, backlog_limit] = [QUEUE_DURATION, BACKLOG_QUEUE_DURATION]
             .map(|duration| self.request_rate.compute_work(duration).max(1));
-        let (cost, own_cost, queued_cost) =
-            (job.get_cost(), self.requests.get_key_cost(&client), self.requests.get_total_cost());
+        let (own_cost, queued_cost) =
+            (self.requests.get_key_cost(&client), self.requests.get_total_cost());
         let client_count = self.requests.get_key_count() as u64 + u64::from(own_cost == 0);
         let is_standing = self.blocked_since.is_some_and(|time| now - time >= MAX_BURST_DURATION);
         let has_backlog = own_cost + cost >= REQUEST_LIMITS.quantum;
         let limit = if has_backlog { backlog_limit } else { limit };
         let has_room = queued_cost < limit || own_cost + cost <= limit / client_count;
-        // Each job of a call waits behind its client's backlog again, and all must end within its timeout.
-        let later_job_count = match &job {
-            Job::Operations(job) => job.decisions.later_job_count,
-            Job::Claims(_) => 0,
-        };
-        let ends_in_time = own_cost * later_job_count <= backlog_limit / client_count;
-        let has_room = !is_standing || has_room && ends_in_time;
+        let has_room = !is_standing || has_room;
         let hard_limit = backlog_limit.clamp(REQUEST_LIMITS.per_key_cost, u64::MAX / 2);
         self.requests.set_cost_limits(hard_limit, 2 * hard_limit);
         let result = if has_room { self.requests.push(client, cost, job) } else { Err(job) };

@@ -9,7 +9,7 @@ use crate::state::testing::TestChain;
 struct TestIntake {
     intake: Intake,
     now: Instant,
-    later_job_count: u64,
+    call_part: CallPart,
     /// A job without a receiver is abandoned.
     receivers: Vec<ReplyReceiver<OperationDecisions>>,
 }
@@ -20,7 +20,7 @@ impl TestIntake {
         Self {
             intake: Intake::new(ChainId(0), now),
             now,
-            later_job_count: 0,
+            call_part: CallPart::default(),
             receivers: Vec::new(),
         }
     }
@@ -41,7 +41,7 @@ impl TestIntake {
         let push_call = |_: &usize| {
             let (mut job, receiver) =
                 OperationJob::new(ClientId(client), operations.clone(), self.now);
-            job.decisions.later_job_count = self.later_job_count;
+            job.decisions.call_part = self.call_part;
             self.receivers.push(receiver);
             match self.intake.push_request(ClientId(client), Job::Operations(job), self.now) {
                 Some(PendingReply::Operations(_, Err(error))) => {
@@ -84,13 +84,27 @@ fn standing_queue_of_a_stream_holds_what_the_chain_takes_in_the_backlog_duration
 }
 
 #[test]
-fn call_of_many_jobs_starts_only_behind_a_short_backlog_of_its_client() {
-    for (later_job_count, expected_count) in [(0, 20), (1, 20), (4, 6), (9, 3)] {
+fn call_of_many_jobs_is_admitted_like_any_other_and_counts_whole() {
+    for (later_cost, expected_count) in [(0, 10), (400, 2), (9_000, 1), (u64::MAX, 1)] {
         let mut test = TestIntake::start_overloaded();
         test.push_calls(0, 100, 10);
-        test.later_job_count = later_job_count;
-        assert_eq!(test.push_calls(1, 100, 100), expected_count, "{later_job_count} later jobs");
+        for _ in 0..10 {
+            test.now += Duration::from_millis(100);
+            test.intake.take_chunk(100, test.now);
+        }
+        test.call_part = CallPart::First { later_cost };
+        assert_eq!(test.push_calls(0, 100, 100), expected_count, "later_cost={later_cost}");
     }
+}
+
+#[test]
+fn later_job_of_a_call_passes_a_full_queue_and_its_clients_backlog() {
+    let mut test = TestIntake::start_overloaded();
+    test.push_calls(0, 100, 10);
+    assert_eq!(test.push_calls(0, 1, 77), 0);
+    test.call_part = CallPart::Later;
+    assert_eq!(test.push_calls(0, 1, 77), 1);
+    assert_eq!(test.intake.take_chunk(1, test.now).1, 77);
 }
 
 #[test]
