@@ -13,7 +13,7 @@ use connectrpc::{
 };
 use hyper::header::{CONTENT_ENCODING, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method};
+use hyper::{HeaderMap, Method, StatusCode};
 
 use crate::ApiServer;
 use crate::clients::{Client, QueueTime};
@@ -69,7 +69,7 @@ pub(crate) fn extract_message(
 pub(crate) fn start_call(
     server: &ApiServer,
     path: &str,
-    (Encoding { format, .. }, message): (Encoding, Bytes),
+    (Encoding { protocol, format }, message): (Encoding, Bytes),
     (client, queue_time): (Client, QueueTime),
     rpc_time: Option<Duration>,
 ) -> impl Future<Output = Result<Bytes, ConnectError>> + use<> {
@@ -84,13 +84,26 @@ pub(crate) fn start_call(
     let call = server.rpc.dispatcher().call_unary(&path[1..], context, payload, format);
     async move {
         let response = match rpc_time {
-            Some(time) => Box::pin(tokio::time::timeout(time, call))
-                .await
-                .unwrap_or_else(|_| Err(ConnectError::deadline_exceeded("request timeout"))),
+            Some(time) => {
+                let response = Box::pin(tokio::time::timeout(time, call)).await;
+                response.map_err(|_| report_timeout(protocol))?
+            }
             None => call.await,
         };
-        let add_code = |error| to_connect_error(convert_connect_error(&error));
         Ok(response.map_err(add_code)?.body.into_contiguous())
+    }
+}
+
+fn add_code(error: ConnectError) -> ConnectError {
+    to_connect_error(convert_connect_error(&error))
+}
+
+/// It has the status that the RPC library gives a call whose deadline has passed.
+fn report_timeout(protocol: Protocol) -> ConnectError {
+    let error = ConnectError::deadline_exceeded("request timeout");
+    match protocol {
+        Protocol::Connect => add_code(error).with_http_status(StatusCode::GATEWAY_TIMEOUT),
+        _ => error,
     }
 }
 
