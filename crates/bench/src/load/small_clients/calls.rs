@@ -18,8 +18,8 @@ use buttonwood_runtime::Backoff;
 use connectrpc::ConnectError;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::SmallClients;
 use super::connection::{SmallClient, Stub};
+use super::{MAX_HELD_FILES, SmallClients};
 use crate::history::{HistoryItem, ObservedExit, Reply, Request, Route};
 use crate::load::RecordingClient;
 use crate::load::pending_call::PendingCall;
@@ -96,12 +96,13 @@ impl<'a> Caller<'a> {
         let result =
             result.unwrap_or_else(|error| Err(ApiError::new(ErrorCode::Unavailable, error)));
         call.record_result(&result, build_reply);
-        let is_gateway_at_fault = |error: &ApiError| {
-            error.code == ErrorCode::Unavailable
-                || error.is_server_overloaded && !self.shared.options.polling
-        };
-        if result.as_ref().is_err_and(is_gateway_at_fault) {
-            Box::pin(self.client.leave_gateway(&self.shared.connector, &stub)).await;
+        let SmallClients { connector, options, clients, .. } = self.shared;
+        let error = result.as_ref().err();
+        let is_overloaded = error.is_some_and(|it| it.is_server_overloaded && !options.polling);
+        if is_overloaded && 2 * clients.len() <= MAX_HELD_FILES as usize {
+            self.client.switch_gateway(connector, &stub);
+        } else if is_overloaded || error.is_some_and(|error| error.code == ErrorCode::Unavailable) {
+            Box::pin(self.client.leave_gateway(connector, &stub)).await;
         }
         result
     }

@@ -102,6 +102,8 @@ pub(super) struct SmallClient {
     index: u32,
     /// The current gateway's index and stub.
     route: Mutex<(usize, Arc<Stub>)>,
+    /// The route that it last left for its gateway's load. The SDK keeps such a connection open too.
+    spare_route: Mutex<Option<(usize, Arc<Stub>)>>,
     /// Held while it looks for another gateway.
     probe: tokio::sync::Mutex<()>,
 }
@@ -109,7 +111,7 @@ pub(super) struct SmallClient {
 impl SmallClient {
     pub fn new(connector: &Connector, index: u32, gateway_index: usize) -> Self {
         let route = Mutex::new((gateway_index, connector.build_stub(index, gateway_index)));
-        Self { index, route, probe: Default::default() }
+        Self { index, route, spare_route: None.into(), probe: Default::default() }
     }
 
     pub fn get_stub(&self) -> Arc<Stub> {
@@ -119,6 +121,16 @@ impl SmallClient {
     /// The request names no chain, so the gateway refuses it without any further work.
     pub async fn open_connection(&self) {
         _ = self.get_stub().get_certificate(GetCertificateRequest::default()).await;
+    }
+
+    /// Moves to another gateway, unless a concurrent call has already left that of `overloaded`.
+    pub fn switch_gateway(&self, connector: &Connector, overloaded: &Arc<Stub>) {
+        let (mut route, mut spare_route) = (self.route.lock(), self.spare_route.lock());
+        if Arc::ptr_eq(&route.1, overloaded) {
+            let build_next = || (route.0 + 1, connector.build_stub(self.index, route.0 + 1));
+            let next_route = spare_route.take().unwrap_or_else(build_next);
+            *spare_route = Some(std::mem::replace(&mut *route, next_route));
+        }
     }
 
     /// Moves to the next gateway that accepts a connection, as the SDK does, unless a concurrent call
