@@ -39,20 +39,20 @@ pub async fn stall_calls(
     client
 }
 
-/// Returns the SDK's verified results of submissions of which the gateway has merged some.
+/// Checks that each submission gets a verified receipt, or `error`, and that the gateway has merged some.
 ///
 /// The first answer ends the spacing, so they merge only if the first two arrive within it. A pause of this
 /// process can prevent that, and the attempt is then repeated.
-async fn submit_merged_operations(
-    error: Option<ErrorCode>,
-) -> Vec<Result<OperationReceipt, ApiError>> {
+async fn check_merged_submissions(error: Option<ErrorCode>) {
     for _ in 0..MAX_MERGE_ATTEMPTS {
         let (results, call_sizes) = submit_at_intervals(error).await;
+        let codes = Vec::from_iter(results.iter().map(|it| it.as_ref().err().map(|it| it.code)));
+        assert_eq!(codes, [error; SUBMISSION_COUNT], "{results:?}");
         // Each final error is confirmed in a call of its own.
         let operation_count = SUBMISSION_COUNT * (1 + usize::from(error.is_some()));
         assert_eq!(call_sizes.iter().sum::<usize>(), operation_count);
         if call_sizes.len() < operation_count {
-            return results;
+            return;
         }
     }
     panic!("no submissions were merged in {MAX_MERGE_ATTEMPTS} attempts");
@@ -94,12 +94,8 @@ pub fn list_call_sizes(server: &MockServer) -> Vec<usize> {
 
 #[tokio::test]
 async fn merged_submissions_each_get_their_own_receipt_or_the_error_of_their_call() {
-    let results = submit_merged_operations(None).await;
-    assert!(results.iter().all(Result::is_ok), "{results:?}");
-
-    let results = submit_merged_operations(Some(ErrorCode::InvalidArgument)).await;
-    let codes = Vec::from_iter(results.into_iter().map(|result| result.unwrap_err().code));
-    assert_eq!(codes, [ErrorCode::InvalidArgument; SUBMISSION_COUNT]);
+    check_merged_submissions(None).await;
+    check_merged_submissions(Some(ErrorCode::InvalidArgument)).await;
 }
 
 #[tokio::test]

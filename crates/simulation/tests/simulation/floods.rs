@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{
-    CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, ReadEpochs,
-    ReadTransfers, SubmitClaim, SubmitOperations,
+    CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, GetBalances,
+    ReadEpochs, ReadTransfers, SubmitClaim, SubmitOperations,
 };
 use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimBundle, ClaimMode, GroupId, Height, NodeId, Output, OutputTerms,
@@ -228,6 +228,44 @@ fn calls_that_an_overloaded_chain_sheds_execute_once_and_in_order_across_a_failo
         for machine in machines {
             cluster.simulation.set_blocking_delay_ms(machine, delay_ms.clone());
         }
+        workload.finish(cluster);
+        settle_and_check(cluster);
+    }
+}
+
+/// A host with spare cores polls large batches of reads on blocking threads, and such a poll can outlast its term.
+#[test]
+fn crowd_of_reads_stays_linearizable_while_its_sequencer_is_cut_off() {
+    for seed in 0..2 {
+        let cluster = &mut Cluster::start(Configuration::new(seed));
+        let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+        let load = HostLoad { cores: 8.0, spare_cores: 6.0, ..HostLoad::default() };
+        for machine in cluster.list_machines(&list_replicas(GroupId::Chain(SOURCE))) {
+            cluster.simulation.set_host_load(machine, load);
+        }
+        let workload = Workload::start(cluster);
+        let reads = cluster.spawn_task(NodeId::Operator, |client| async move {
+            let wallet = sign_withdrawal(&client, 1, ClaimMode::Automatic).compute_sender();
+            let (client, call) = (&client, &GetBalances { wallets: vec![wallet], token: None });
+            let reads = (0..40 * 80).map(async |index| {
+                tokio::time::sleep(SECOND / 5 * (index / 80)).await;
+                client.call_chain(SOURCE, Target::Gateway, call.clone()).await
+            });
+            join_all(reads).await
+        });
+        let cut_time_ms = cluster.simulation.draw_random(1_000..=2_000);
+        cluster.simulation.run_for(Duration::from_millis(cut_time_ms));
+        let mut peers = list_replicas(GroupId::Chain(SOURCE)).to_vec();
+        peers.retain(|node| *node != leader);
+        let (own, peers) = ([cluster.get_machine(leader)], cluster.list_machines(&peers));
+        cluster.simulation.block_links(&own, &peers);
+        cluster.simulation.block_links(&peers, &own);
+        cluster.simulation.run_for(4 * SECOND);
+        cluster.simulation.heal_network();
+        let results = cluster.wait_for_task("reading", reads);
+        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        assert!(errors.iter().all(|error| error.is_retriable()), "{errors:?}");
+        assert!(errors.len() < results.len() / 2, "seed {seed}: {} errors", errors.len());
         workload.finish(cluster);
         settle_and_check(cluster);
     }
