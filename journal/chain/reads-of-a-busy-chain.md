@@ -31,3 +31,17 @@ A status reads chain 0 and a destination. Half of the balances and pages are of 
 - The gateways took 200 to 450 µs for a read, as for [any unary call](../network/shared-chain-stream.md#the-cost-of-a-unary-call), and the bursts saturated their eight client threads. Settlement's streams share those threads.
 - The sequencer took about 50 µs for a balance, mostly on its main thread by the study of 0.3.0. That caps one chain at 20,000 to 30,000 calls a second. A batch's calls could share one confirmation of leadership and one read.
 - A quiet destination's old credits are still in blocks, of which it caches 16 MiB.
+
+## Reads on other threads
+
+Pages of history took 53% of their CPU time on the sequencer's main thread, although their look-ups ran on others: a call's futures, cached items, copies and encoding.
+
+| Option | Verdict |
+|---|---|
+| **Poll a whole batch's future on a blocking thread,** each time that it is woken | Chosen, for 8 or more reads on a host with a spare core. The calls' code stays the same, and the simulation runs it. A poll can outlast its term, so its replies are dropped once the phase has changed. |
+| A second, synchronous implementation of each read on one snapshot | Rejected by reasoning: each rule of linearizability would be written twice |
+| A runtime of its own for reads | Rejected by reasoning: a thread for each of thousands of replicas, or a second mechanism that starts and ends threads |
+| Followers serve certified answers | Not built. Balances, pages and "absent" all need the leader, so it would help only old statuses. |
+
+A gateway now spaces a batch of reads by 4 ms behind an unanswered one, because each batch costs a round trip to a follower. A lane's batch may also have up to eight times its nominal cost if the last one was that much faster:
+a search of the wallet index is charged 1 ms, so each page had its own snapshot. [The measurements](../network/unary-path.md#measurements) cover these changes together.

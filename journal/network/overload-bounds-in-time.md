@@ -149,3 +149,16 @@ The reproduction of H10, with 7,000 transfers/s for 60 s on 6 busy cores in all,
 - A client waits up to 8 s at a saturated gateway before it tries another.
 - Polls of `GetTransferStatus`, which the TypeScript SDK of 0.3.0 makes, are not slowed. Refusals on a stream are not paced: at six times the capacity the gateways sent 25 million, with two thirds of a core.
 - The benchmark's history checker sees each row as a call of its own, so only the simulation checks the order within a shed, expired or merged call.
+
+## A starved chain, large calls and repeated polls
+
+| Fault | Now | Rejected, by reasoning |
+|---|---|---|
+| H135: the host's measure shows spare cores that a pinned or throttled chain cannot use, so it held 3 s of work | The longer limit holds only what the chain has lately verified and executed in 300 ms, its waits for a CPU included. A slow follower or hub leaves those stages idle, and so keeps the 3 s. | The threads' CPU time against the clock: it needs a clock that the simulation lacks. A chunk's estimated cost: CPUs differ by more than the threshold. |
+| H135: a call of several jobs was refused for as long as its client's small calls filled the queue | Its first job carries the cost of all, and the later ones go to the front of its client's queue | Only the front: a client could queue ten times its limit |
+| A slower network got more polls for each transfer, long before a gateway's queue showed it | While the host spaces its epochs, a client's second `IsClaimed` for one exit reads again until it finds the credit, for up to 5 s | Holding first polls too: it would delay reads that nobody repeats. Holding `GetTransferStatus`: a caller may be waiting for an earlier stage. |
+
+In the work limit's unit test, a starved chain's epochs take 3 s without the first change, and under 1.1 s with it. **H135 was not reproduced on real processes:** the test machine had no spare core, which the fault needs, and a light
+client's slowest call took 2.4 s before and 2.2 s after. The change of leader that the tester saw was not traced.
+
+The independent history checker now also checks the order within calls that expire, are shed or overlap, as `call_order`.

@@ -53,3 +53,15 @@ No answer was wrong. It found two faults:
 - **A failover over 6 s into a poll ended `WaitForCredits` at 16 s,** whatever its timeout, because the next sequencer starts the poll's 10 s anew. The gateway now registers such a wait again.
 - **A greedy client stalled a gateway's connection to a chain.** The transport held a batch's bytes until its last call ended, also those of refused calls. About 200 cancelled waits of 1,000 exits a second, between
   small long waits from other addresses, made another client's withdrawal time out after 16 s. A running batch now counts only toward the chain's own budgets, which refuse instead of blocking.
+
+## The TypeScript SDK's cost of a wait
+
+`npm run benchmark:wait` measures the client's CPU time, with signing, for 3,000 concurrent transfers. Each figure is the mean of ten pairs in one run, on a machine that compilers saturated. Single pairs ranged from 56 to 87%.
+
+| Build | Share of the rate without a wait |
+|---|---|
+| Before | 64% |
+| A credit's leaf is hashed from the exit's known bytes, and a proof reuses the nodes of the previous one | 69% |
+
+**The goal of 70% is still missed.** The reused nodes also speed up the withdrawal's receipt, which lowers the share. The rest of a wait is decoding the credit, encoding its exit for the request, whose addresses are bech32 text, and
+a second attempt's timer and abort signal. A multiproof would save only the two hashes that are left.
