@@ -143,6 +143,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [One stream of batches from a gateway to a chain](network/shared-chain-stream.md)
 - [Bounds on shared resources](network/shared-resources.md)
 - [Node-to-node transport](network/transport.md)
+- [What a unary call costs a gateway](network/unary-path.md)
 
 ## Payments, clients and operations
 
