@@ -42,6 +42,15 @@ port's strictness rests on the rewrite keeping each trigger, limit and compariso
 | `delivery/failover_queues_transfer_behind_backlog.py` | It passed once and failed three times. Without spare CPU, 1 to 5 of 160 transfers became part of the backlog, and took 51 to 76 s. That is [H89](../bugs/H89-failover-queues-transfers-behind-backlog.md)'s uncovered case. |
 | `delivery/silent_checker_external_chain.py` | It allows one slow epoch in 40. In 150 epochs, two took 5.2 s, so a gateway returns to the silent checker. |
 
+On `f0fb6dc4`, 373 of 378 cases were as expected. Four of the others were the unreadable sector, the silent checker and two set-ups that ran out of CPU time.
+The fifth killed the controller while it wrote a rebuild, after which `host restore` failed; `recovery/recovery_with_withheld_replica.py --during-switch` now covers that.
+
+## Runbooks
+
+Five of the runbooks were followed on real processes: a halted chain, a stolen key, silent checkers, silent relayers and stopped hosts, the last only as far as its diagnosis.
+The first one's draft could not be followed: a supervisor restarts a stopped replica, and stopping the hosts stops the aggregator, which `rebuild` needs.
+That run also found that `--disk` refused a relative path of one component.
+
 ## CI
 
 cargo-nextest runs each test in its own process, across all executables. The locks that limited concurrent clusters within one executable then do nothing,
