@@ -14,12 +14,17 @@ use crate::usage::{LOAD_GENERATOR_ROLE, MachinePart, ProcessLister};
 
 /// `statfs`'s type of tmpfs on Linux.
 const TMPFS_MAGIC: i128 = 0x0102_1994;
+/// Half of a gateway's `max_connections`. At that limit, the credit streams could not connect.
+const CLIENTS_PER_GATEWAY: u32 = 5_000;
 
 impl Run<'_> {
     fn build_spec(&self, wallets: &Wallets) -> anyhow::Result<NetworkSpec> {
         let options = self.options;
         let mut spec = NetworkSpec::new(network::build_chains(&self.trace, wallets));
         spec.attestation_threshold = options.attestation_threshold;
+        let client_count = options.clients.client_count.unwrap_or(0);
+        spec.gateway_count =
+            spec.gateway_count.max(client_count.div_ceil(CLIENTS_PER_GATEWAY) as u16);
         network::apply_settings(&mut spec, &self.trace, options.epoch_cadence);
         let read_store = |path| ObjectStoreSpec::read(path, spec.chains.len());
         spec.object_store = options.object_store.as_deref().map(read_store).transpose()?;
