@@ -32,7 +32,29 @@ A release build took 20 minutes there, so **the changes of the table were measur
 
 The last two were dropped. Huge pages removed the page faults and saved nothing, and they cost an idle gateway 20 to 40 MB. The gain of mimalloc is within the spread of the two rows above it.
 
+### On a quiet machine
+
+`scripts/measure_clients.py` on 32 AMD EPYC cores, one run each, with steady rates. "Before" is `9676d3e3` and "after" `0be736e2`, which also has [reads on other threads](../chain/reads-of-a-busy-chain.md#reads-on-other-threads) and
+[held polls](overload-bounds-in-time.md#a-starved-chain-large-calls-and-repeated-polls). The first four rows had other rates before, so they are no controlled comparison. A higher rate also costs less for each call.
+
+| Measurement | Before | After | Goal |
+|---|---|---|---|
+| `unary` | 12,000/s at a p99 of 604 ms, with 1.8 cores of gateways | 18,000/s at 1,190 ms, with 2.0. Of 25,000/s, 18,900 settled. | 25,000/s at 1 s: **missed** |
+| `json` | 8,000/s at 542 ms | 15,000/s at 718 ms | Met |
+| `balances` | 25,000/s at 72 ms; settlement's p99 9% higher | Of 50,000/s, 46,400 with a median of 2.4 s, and 7% failed; settlement's p99 18% higher | **Missed** |
+| `history` | 5,000/s at 48 ms; settlement's p99 7% higher | Not run | Met before |
+| `old-statuses` | Not run | Of 20,000/s, 19,900 with a median of 2.4 s and a p99 of 8.4 s; settlement's p99 14% higher | **Missed** at a p99 of 1 s |
+| `polling-recovery` | 4,100/s in the overload, 1,135,214 refusals, and no recovery: 95,683 rows unfinished | 10,300/s and 19,460 refusals. The overload's rows ended 15 s after it, and the p99 was usual 18 s later. | 10 s: **missed** |
+| `quiet-chains:20000` | Their p99 rose from 225 to 2,741 ms | From 188 to 1,803 ms | 100 ms more: **missed** |
+| `overload` | No figure: a status for each of 5 million unanswered rows took too long | No figure: the final checks had not ended after 170 s | |
+| `peak:3000` | Not run | No figure: 20,000 clients took every connection of the two gateways. The benchmark now starts four, which has not been run. | |
+
 ## What stands in the way
+
+- At 25,000/s the six cores are full: the gateways take about 140 µs for each settled transfer and the chains 160, where the goal leaves 240 for all nodes.
+- At 50,000 balances a second, the gateways took 4 cores on average over a run that read for about half of its time. Their clients' runtimes have four threads each, so that is the likely limit. More threads were not tried.
+- Old statuses queue while the gateways take under 3 cores, so their limit is at the chain. It was not profiled.
+- Quiet chains share the overloaded gateways' cores, and a saturated host lengthens every chain's epochs. Gateways with cores of their own were not measured.
 
 - What is left of a gateway's profile: the kernel 31%, Tokio 12%, the allocator 12%, HTTP/2 8%, the gateway's own code 8% and copies 5%. That is still over three times the floor.
 - Not built: a path for one exit that skips the lists, maps and timers of a wait for many, and a framing layer of our own that shares its buffers between connections. The second would replace a well-kept library on the public port.
