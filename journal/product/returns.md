@@ -32,6 +32,15 @@ Only the chosen ones were built.
 - Relayers dropped the bundles of a blocked source. A return from that source has to pass, so the source now applies the block itself.
 - Derived exits take positions, so an operation's exit index is no longer its offset in the epoch.
 
+## Tests
+
+On a debug build, on a shared machine. The cost for payments without the flags was not measured.
+
+| Run | Result |
+|---|---|
+| `buttonwood-simulation --returns --seed 1000 --count 40` | 4,025 returns in 32 of the seeds, and no failure |
+| `history_checker/returns.py`, 3 chains, 30 s of process and disk faults | 680 exits, 81 of them returned, 18 faults, and no violation |
+
 ## Not built
 
 Retirement and refunds. They can append `refunds` to the epoch's extension, which no release has stored yet, and have the tag `0x29`.

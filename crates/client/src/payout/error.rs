@@ -39,7 +39,7 @@ pub enum PayoutError {
     #[error("this wallet has started the payout \"{name}\" with other terms: {terms}")]
     TermsConflict { name: PayoutName, terms: OutputTerms },
     /// The payout has finished, and no run of it pays those rows again.
-    #[error("{row_count} rows were returned to the sender")]
+    #[error("the destinations have returned {row_count} of the payout's rows")]
     RowsReturned { row_count: usize },
     #[error("this wallet has started the same rows under another name")]
     RepeatedRows,
