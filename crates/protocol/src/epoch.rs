@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::log::{Frontier, MerkleLog};
-use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource, PrunedMap};
+use buttonwood_merkle::map::{MapError, MerkleMap, NodeSource};
 use foldhash::HashMap;
 
 use crate::exit_tree::assign_positions;
@@ -236,9 +236,8 @@ impl ChainState {
 
         let Self { balances, nullifiers, exit_cursors, .. } = self;
         let returns = input.extension.returns.clone();
-        let update_nullifiers = || {
-            spend_claims(nullifiers, &input.claims, nodes).map(|()| finish_map(&mut nullifiers.0))
-        };
+        let update_nullifiers =
+            || spend_claims(nullifiers, &input.claims, nodes).map(|()| nullifiers.0.compute_root());
         let update_other_parts = || {
             let credits = list_claimed_exits(previous.chain, &input.claims);
             check_returns(&credits, &returns, input.timestamp_ms)?;
@@ -251,7 +250,9 @@ impl ChainState {
             };
             let update_balances = || {
                 let levels = balances.apply_flows(previous.chain, &credits, input, nodes);
-                levels.map(|levels| (levels, [&mut balances.0, exit_cursors].map(finish_map)))
+                levels.map(|levels| {
+                    (levels, [&mut balances.0, exit_cursors].map(MerkleMap::compute_root))
+                })
             };
             let items =
                 UnhashedItems { height, exits: &exits, credits: &credits, returns: &returns };
@@ -261,17 +262,18 @@ impl ChainState {
             );
             Ok::<_, EpochError>((credits, exits, logs, updated?))
         };
-        let (other_parts, nullifiers) = scheduler.join_parts(update_other_parts, update_nullifiers);
-        let nullifiers = nullifiers?;
-        let (credits, exits, (exit_log, claim_log), (outflow_levels, [balances, exit_cursors])) =
-            other_parts?;
+        let (other_parts, nullifier_root) =
+            scheduler.join_parts(update_other_parts, update_nullifiers);
+        let nullifier_root = nullifier_root?;
+        let (credits, exits, (exit_log, claim_log), (outflow_levels, roots)) = other_parts?;
+        let [balance_root, exit_cursor_root] = roots;
+        // After an error, every map still has its recording, from which the caller may build a witness.
+        let [balances, nullifiers, exit_cursors] = self.get_maps().map(MerkleMap::finish_recording);
 
         let (first_position, exit_count) = (previous.get_next_position(), exits.len() as u32);
         let epoch_exit_root = exit_log.get_root();
         let completed_subtrees =
             self.frontier.append(hash_epoch_exits(first_position, exit_count, &epoch_exit_root));
-        let [balance_root, nullifier_root, exit_cursor_root] =
-            self.get_maps().map(MerkleMap::compute_root);
         self.header = EpochHeader {
             chain: previous.chain,
             height,
@@ -331,12 +333,6 @@ fn list_claimed_exits(destination: ChainId, claims: &[CheckpointClaims]) -> Vec<
         exits.extend(claims.exits.iter().map(|it| it.to_exit(claims.source.chain, destination)));
     }
     exits
-}
-
-/// Returns the recording of `map`, and hashes its changes.
-fn finish_map(map: &mut MerkleMap) -> PrunedMap {
-    map.compute_root();
-    map.finish_recording()
 }
 
 impl BalanceTree {
