@@ -56,3 +56,5 @@ That run also found that `--disk` refused a relative path of one component.
 cargo-nextest runs each test in its own process, across all executables. The locks that limited concurrent clusters within one executable then do nothing,
 so `.config/nextest.toml` has the same limits: a benchmark's cluster takes four of the machine's cores, and those that are pinned run one at a time.
 Starting all executables at once had taken about 6 minutes, but bounds nothing, and a starved cluster misses its deadlines. Doctests still run under `cargo test`.
+
+In one run on `0be736e2`, on 32 cores that other work shared, the 1,792 tests took 300 s, and the doctests 15 s more. Five failed. The whole of CI was not timed on an idle machine.
