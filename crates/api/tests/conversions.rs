@@ -146,11 +146,15 @@ fn every_error_code_survives_a_call_and_is_readable_in_json() {
         let error = ApiError { sequencer: Some(0), ..ApiError::new(code, "cause") };
         let sent = to_connect_error(error.clone().into());
         let received = ApiError::from(read_connect_error(&sent).unwrap());
-        match code {
-            // Only its verified receipt proves a return.
-            ErrorCode::TransferReturned => assert_eq!(received.code, ErrorCode::InvalidResponse),
-            _ => assert_eq!(received, error),
-        }
+        let code = match code {
+            // Only its verified receipt proves a return, so a server does not send that code without one.
+            ErrorCode::TransferReturned => ErrorCode::InvalidResponse,
+            _ => {
+                assert_eq!(received, error);
+                code
+            }
+        };
+        assert_eq!(received.code, code);
         let json: Value = serde_json::from_slice(&sent.to_json()).unwrap();
         assert_eq!(json["details"][0]["debug"]["code"], code.get_name());
         assert_eq!(json["details"][0]["debug"]["retriable"], code.is_retriable());

@@ -1,7 +1,7 @@
 //! The Rust SDK: a [`Client`] that retries safely, follows the sequencer and verifies every proof.
 //!
 //! ```no_run
-//! use buttonwood_client::protocol::{Amount, ChainId, ClaimMode, Output};
+//! use buttonwood_client::protocol::{Amount, ChainId, ClaimMode, Output, OutputTerms};
 //! use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 //!
 //! # async fn pay(wallet: Wallet, recipient: Wallet) -> Result<(), buttonwood_client::ApiError> {
@@ -11,7 +11,9 @@
 //!     recipient: recipient.get_address(),
 //!     token: "0:0".parse()?,
 //!     amount: Amount(25),
-//!     claim_mode: ClaimMode::Automatic, reference: None,
+//!     claim_mode: ClaimMode::Automatic,
+//!     reference: None,
+//!     terms: OutputTerms::Final,
 //! };
 //! let transfer_id = generate_transfer_id(); // keep it until the outcome is known
 //! let receipt = client.withdraw(&wallet, ChainId(0), transfer_id, vec![output]).await?;
