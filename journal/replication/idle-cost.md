@@ -41,6 +41,17 @@ A gateway's survey asks 50 chains a second, so it is a much larger part of this 
 
 The changes' CPU times were not separated.
 
+100 idle chains under the unchanged benchmark, as two networks at once on the same cores, for 25 s after a minute. `0be736e2` has all changes, and others that landed after `f0fb6dc4`.
+
+| For each epoch, or 3 s: `f0fb6dc4`; `0be736e2` | CPU, µs | Context switches | Socket writes |
+|---|---|---|---|
+| Leader | 5,544; 4,365 | 55; 34 | 25; 18 |
+| Both followers | 3,795; 3,383 | 30; 27 | 12; 9 |
+| Gateways | 1,375; 803 | 18; 11 | 14; 7 |
+| All nodes | 12,466; **10,461** | 120; 89 | 59; 41 |
+
+That is 16% less, where **the goal needs 43%.**
+
 **A cost.** A follower that holds a commit back may now learn of the next one later. In a model with Poisson epochs at 2 to 4 a second, a group has a follower that is over 1 s behind for 1.5% of the time, instead of 0.9%.
 The operator's commands then repeat their check. At 0.5 and at 8 epochs a second that share fell.
 

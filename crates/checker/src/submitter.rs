@@ -164,7 +164,7 @@ async fn submit_batch(aggregator: AggregatorClient, batch: Vec<(CheckedHeader, R
         }
         true
     })));
-    let reply = match aggregator.call(SubmitBatch { headers, sink }).await {
+    let reply = match aggregator.call_for_commit(SubmitBatch { headers, sink }).await {
         Ok(answers) => return deliver_answers(&mut senders.lock(), answers),
         Err(AggregatorCallError::Refused(error @ AggregatorError::Halted(_))) => Ok(Err(error)),
         Err(error) => Err(error.to_string()),

@@ -16,6 +16,9 @@ use crate::aggregator_forwarding::{ForwardingClient, Response};
 
 /// Covers the election of a new leader.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Below the 10 s for which a sequencer waits for its checker.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(9_500);
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A call that has found no leader for this long, which exceeds most elections, also goes through a follower.
 const FORWARDING_DELAY: Duration = Duration::from_millis(1_500);
 /// Replaces that delay while followers are forwarding this node's calls.
@@ -82,11 +85,41 @@ impl AggregatorClient {
         &self,
         call: C,
     ) -> Result<C::Output, AggregatorCallError> {
+        self.call_with_timeout(call, CALL_TIMEOUT).await
+    }
+
+    /// [`Self::call`] for a request that waits for a commit. It waits longer while the leader answers pings,
+    /// because on slow disks a repeat would need a whole commit of its own.
+    pub async fn call_for_commit<C: Call<AggregatorRequest, AggregatorReply>>(
+        &self,
+        call: C,
+    ) -> Result<C::Output, AggregatorCallError> {
+        let wait_for_lost_leader = async {
+            sleep(CALL_TIMEOUT).await;
+            while self.0.group.find_leader_hint().is_some() {
+                sleep(LEADER_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.call_with_timeout(call, COMMIT_TIMEOUT) => result,
+            () = wait_for_lost_leader => {
+                let (group, cause) = (GroupId::Aggregator, self.describe_failures());
+                Err(TransportError::GroupTimeout { group, timeout: CALL_TIMEOUT, cause }.into())
+            }
+        }
+    }
+
+    async fn call_with_timeout<C: Call<AggregatorRequest, AggregatorReply>>(
+        &self,
+        call: C,
+        timeout: Duration,
+    ) -> Result<C::Output, AggregatorCallError> {
         let request = call.into();
         self.0.unanswered_since.lock().get_or_insert_with(Instant::now);
         let reply = tokio::select! {
             biased;
-            response = self.0.group.call(&request, CALL_TIMEOUT) => response?,
+            response = self.0.group.call(&request, timeout) => response?,
             response = self.call_through_follower(&request) => response,
         };
         if !matches!(reply, Err(AggregatorError::NotLeader { .. })) {
