@@ -80,7 +80,13 @@ pub(super) fn check_chain_rules(model: &Model) -> Verdict {
 }
 
 fn needs_authority(signed: &SignedOperation) -> bool {
-    matches!(signed.operation.action, Action::Issue { .. } | Action::SetTokenAuthority { .. })
+    matches!(
+        signed.operation.action,
+        Action::Issue { .. }
+            | Action::SetTokenAuthority { .. }
+            | Action::SetWallet { .. }
+            | Action::RequireOpenWallets { .. }
+    )
 }
 
 fn list_changes<'a>(model: &Model<'a>) -> impl Iterator<Item = &'a RegistryChange> {
