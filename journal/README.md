@@ -7,6 +7,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 ## Measurements and benchmarks
 
 - [Where the time goes, after pushed delivery](measurements/after-pushed-delivery.md)
+- [Where the time goes, after the packed stream](measurements/after-the-packed-stream.md)
 - [A chain after 100 million transfers](measurements/aged-chain.md)
 - [Baseline](measurements/baseline.md)
 - [The benchmark's hosts, small clients and scale](measurements/benchmark-hosts-and-scale.md)

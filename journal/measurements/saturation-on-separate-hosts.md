@@ -43,7 +43,7 @@
 
 ## Afterwards
 
-[Where the time goes](where-the-time-goes.md) has the runs. They had other machines, of which fewer were slow, and all changes at once. So **no change's own gain was measured**, and the
+[That table](after-the-packed-stream.md) has the runs. They had other machines, of which fewer were slow, and all changes at once. So **no change's own gain was measured**, and the
 idle leaders' moves and the SDK's were tested only in a model and on a mock.
 
 - **The first comparison of gateways burdened them.** Each of 336 clients opened five TLS connections every 2 s for as long as its probes were slow. Handshakes took about a tenth of each gateway's CPU, and clients saw 234,000
@@ -68,3 +68,5 @@ On such a slow machine the trace's first lie took up to 40 s, because it races t
 6. Do handovers end in a long run on shared machines, and are there elections without a fault?
 7. What is the highest rate of 300 chains on 24 hosts?
 8. At 4,000 chains under load, which one machine cannot carry: how long do a killed sequencer and the operator's commands take?
+
+[Where the time goes](where-the-time-goes.md) answers 5 and 8. Questions 6 and 7 have not been run.

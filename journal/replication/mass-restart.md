@@ -32,4 +32,4 @@ Every chain replica was killed after 42 s at 120,000 transfers/s, when the logs 
 | With both changes | 6.7 s | 10.0 s |
 
 On another machine, at 160,000/s, the new build still took 10.7 s. **The goal of 5 s is missed.** What remains is the unflushed log: 5 to 15 s of traffic, which every replica reads and every leader applies, at about a quarter of the time that it covers.
-The power loss comes before most chains' first flush, so skipping does not help it.
+The power loss comes before most chains' first flush, so skipping does not help it: its longest transfer still took 16.4 s.
