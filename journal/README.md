@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one decision or bug: the problem, the options with their numbers, and what failed. An entry describes the code of its time. Models wrote them.
+Each file records one decision or bug: the problem, the options with their numbers, and what failed. An entry describes the code of its time. Models wrote them, and every tester and reviewer that they mention was a model.
 
 [Where the time goes](measurements/where-the-time-goes.md) has the latest figures at full size.
 
@@ -8,6 +8,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 
 - [Where the time goes, after pushed delivery](measurements/after-pushed-delivery.md)
 - [Where the time goes, after the packed stream](measurements/after-the-packed-stream.md)
+- [Where the time goes, after the parallel apply](measurements/after-the-parallel-apply.md)
 - [A chain after 100 million transfers](measurements/aged-chain.md)
 - [Baseline](measurements/baseline.md)
 - [The benchmark's hosts, small clients and scale](measurements/benchmark-hosts-and-scale.md)
@@ -21,6 +22,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Memory](measurements/memory.md)
 - [Placing, supervising and rebalancing nodes on several hosts](measurements/multi-host.md)
 - [Performance of release 0.1.0](measurements/performance-0.1.md)
+- [Performance of releases 0.2.0 and 0.3.0](measurements/performance-0.3.md)
 - [A profile-guided build](measurements/profile-guided-build.md)
 - [What saturates on separate hosts](measurements/saturation-on-separate-hosts.md)
 - [Thousands of chains on one machine](measurements/thousands-of-chains.md)
@@ -43,6 +45,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [The changes of 0.2.0 against their libraries](testing/library-review-0.2.md)
 - [Independent promise check on separate machines](testing/promise-check-hosts.md)
 - [Independent promise check](testing/promise-check.md)
+- [Independent promise check of release 0.4.0](testing/promise-check-0.4.md)
 - [What replication and storage assume](testing/raft-and-storage-assumptions.md)
 - [The recovery tests without their fixes](testing/recovery-tests-without-fixes.md)
 - [Review of 0.2.0](testing/review-0.2.md)
@@ -83,6 +86,8 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [One batching policy](chain/batching-policy.md)
 - [A busy chain's serial epochs, and the disk at 200,000 transfers a second](chain/busy-chain.md)
 - [The stages of a chain with 4,000 peers](chain/busy-chain-stages.md)
+- [The main thread of the two busiest chains](chain/busy-main-thread.md)
+- [The cost of a transfer against its goals](chain/transfer-cost-goals.md)
 - [One chain at hundreds of thousands of transfers a second](chain/chain-throughput.md)
 - [Compact history](chain/compact-history.md)
 - [Stopping the chain that fills a disk](chain/disk-guard.md)
@@ -117,6 +122,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [A reboot beside a dead host](replication/reboot-beside-a-dead-host.md)
 - [Recorded generations](replication/recorded-generations.md)
 - [Recovery of a whole network](replication/network-recovery.md)
+- [Planned restarts](replication/planned-restarts.md)
 - [Probes on a symptom](replication/probes-on-a-symptom.md)
 - [The Raft gate: openraft stays](replication/raft-gate.md)
 - [Finding and repairing damaged data](replication/repair.md)
@@ -145,6 +151,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Bounds on shared resources](network/shared-resources.md)
 - [Node-to-node transport](network/transport.md)
 - [What a unary call costs a gateway](network/unary-path.md)
+- [Quiet chains beside an overloaded one](network/quiet-chains.md)
 
 ## Payments, clients and operations
 
@@ -153,6 +160,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [What the clients' decisions rest on](product/client-decisions.md)
 - [Safe defaults](product/defaults.md)
 - [Running 900 processes on one machine, and auditing them](product/deployment.md)
+- [Keeping the busiest chains away from the small ones](product/dominant-chains.md)
 - [Explorer](product/explorer.md)
 - [Knowing that transfers settle](product/health.md)
 - [Moving sequencers by measured load](product/load-balancing.md)
@@ -166,6 +174,8 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [API keys](product/api-keys.md)
 - [References and protocol version 2](product/references.md)
 - [Returns](product/returns.md)
+- [P-256, Ethereum and threshold wallets](product/wallet-keys.md)
+- [Retiring a chain](product/retirement.md)
 - [Booking times and statements](product/statements.md)
 - [Limits on tasks](product/task-limits.md)
 - [TypeScript SDK](product/typescript-sdk.md)
@@ -311,6 +321,7 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H120: an aggregator replica counts as empty after it has caught up](bugs/H120-marker-outlasts-catch-up.md)
 - [H121: a replica panics if its files are removed while it starts](bugs/H121-removed-replica-panics.md)
 - [H133: a surviving disk holds no complete cut](bugs/H133-surviving-disk-lacks-cut.md)
+- [H134 and H141: two tests with little margin](bugs/H134-H141-tests-with-little-margin.md)
 - [A move discarded the end of a replica's log](bugs/L1-move-discards-log-tail.md)
 - [A payout paid other amounts than its file said](bugs/L2-payout-misreads.md)
 - [The aggregator counted empty disks as intact](bugs/L3-empty-disks-count-as-intact.md)

@@ -12,6 +12,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -65,7 +66,7 @@ class Run:
     def describe_costs(self) -> str:
         report = self.report
         cores = {
-            role: time / report["timed_seconds"] for role, time in report["cpu_seconds"].items()
+            role: used / report["timed_seconds"] for role, used in report["cpu_seconds"].items()
         }
         sizes = [
             size for role, size in report["peak_pss_bytes"].items() if role != "load_generator"
@@ -134,10 +135,11 @@ def measure_recovery(options: str) -> Measurement:
         usual_p99 = max(p99s[second] for second in range(WARM_UP_S, 7))
         last_slow_s = max((at for at, p99 in p99s.items() if p99 > 1.5 * usual_p99), default=27)
         ends = [at + float(item["latency"]["max_ms"]) / 1000 for at, item in enumerate(intervals)]
+        backlog_s, recovery_s = max(ends[:28]) - 28, last_slow_s - 27
         return run, (
             f"usual p99 {usual_p99:.0f} ms; settled {run.compute_settled_rate(12, 28)}/s in the "
-            f"overload; after it, its rows ended in {max(ends[:28]) - 28:.0f} s, and the p99 was "
-            f"within 1.5 times the usual from {last_slow_s - 27} s on"
+            f"overload; its backlog ended {backlog_s:.0f} s after it, and the p99 was within 1.5 "
+            f"times the usual {recovery_s - backlog_s:.0f} s after that"
         )
 
     return measure
@@ -176,10 +178,12 @@ def measure_reads(read_type: str, start_s: int) -> Measurement:
     return measure
 
 
-def measure_quiet_chains(options: str) -> Measurement:
+def measure_quiet_chains(options: str, node_core_count: int = 6) -> Measurement:
     def measure(bench: Bench, rate: int) -> tuple[Run, str]:
         generate = f"--scenario surging-source --scale 0.2 --steps 3000x10,{3000 + rate}x12,3000x10"
-        run = bench.run(6, generate, f"--client-count 4000 --client-mode unary {options}")
+        run = bench.run(
+            node_core_count, generate, f"--client-count 4000 --client-mode unary {options}"
+        )
         before, during = (run.compute_p99_ms(*times, True) for times in [(WARM_UP_S, 9), (10, 22)])
         return run, (
             f"the quiet chains' p99 {before:.0f} ms before, {during:.0f} ms during; "
@@ -200,8 +204,12 @@ MEASUREMENTS: dict[str, tuple[Measurement, int]] = {
     "balances": (measure_reads("balance", 12), 50_000),
     "old-statuses": (measure_reads("old-status", 42), 20_000),
     "history": (measure_reads("history", 12), 5_000),
-    "quiet-chains": (measure_quiet_chains("--separate-clients"), 40_000),
-    "quiet-chains-same-clients": (measure_quiet_chains(""), 40_000),
+    "quiet-chains": (measure_quiet_chains("--separate-clients"), 20_000),
+    "quiet-chains-same-clients": (measure_quiet_chains(""), 20_000),
+    "quiet-chains-gateway-cores": (
+        measure_quiet_chains("--separate-clients --gateway-cores 2", 8),
+        20_000,
+    ),
 }
 
 
@@ -224,9 +232,11 @@ def main() -> None:
     arguments = parser.parse_args()
     for name, rate in arguments.measurements:
         # /tmp may be in memory, where a sync costs nothing.
+        started_at = time.monotonic()
         with tempfile.TemporaryDirectory(prefix="measurement-", dir=".") as directory:
             run, figures = MEASUREMENTS[name][0](Bench(arguments, Path(directory)), rate)
-            print(f"{name}:{rate}: {figures}; {run.describe_costs()}", flush=True)
+            costs, duration_s = run.describe_costs(), time.monotonic() - started_at
+            print(f"{name}:{rate}: {figures}; {costs}; took {duration_s:.0f} s", flush=True)
 
 
 if __name__ == "__main__":

@@ -22,6 +22,9 @@ install_tool cargo-nextest install_nextest_from_source cargo nextest show-config
 install_tool curl "install_debian_packages curl" curl --version
 install_tool xz "install_debian_packages xz-utils" xz --version
 install_tool libxml2 "install_debian_packages libxml2-utils" xmllint --version
+install_tool openssl "install_debian_packages openssl" openssl version
+# conda-forge has neither this PKCS #11 token nor its client.
+{ command -v softhsm2-util && command -v pkcs11-tool; } >/dev/null || install_debian_packages softhsm2 opensc
 install_tool python=3.12 "install_debian_packages python3 python3-venv" \
   python3 -c 'import ensurepip, sys; sys.exit(sys.version_info < (3, 11))'
 install_tool nodejs=22 install_debian_node \

@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use buffa_codegen::BytesRepr;
 use connectrpc_build::{CodeGenConfig, Config};
 
-const SCHEMA_FILES: [&str; 5] = [
+const SCHEMA_FILES: [&str; 6] = [
     "buttonwood/v1/types.proto",
     "buttonwood/v1/history.proto",
     "buttonwood/v1/statement.proto",
     "buttonwood/v1/chain_operator.proto",
+    "buttonwood/v1/wind_down.proto",
     "buttonwood/v1/service.proto",
 ];
 

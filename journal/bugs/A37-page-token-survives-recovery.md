@@ -14,7 +14,7 @@ In a network with a retired key, which every recovery leaves, a short token of a
 | A check value in the id's top bits | A chain can reach 2^32 epochs, which leaves 8 bits |
 | Refusing a token above the certified height | It misses a chain that has passed that height again, and broke the test of the highest token |
 
-**Limits.** A short token passes if the new history has an entry of that wallet at the same height and index, or while the gateway lacks the rotation.
+**Limits.** A short token passes while the gateway lacks the rotation, and before the last of several recoveries by release 0.2.0, which kept no record of the others.
 A short `next_page_token` of an earlier release that names no entry, which only a page that ended at its work limit gave, is refused in a network with a retired key.
 
 **Cost.** One more chain call for each continued page. It reads an old entry, so it can need the object store.
@@ -22,5 +22,6 @@ A short `next_page_token` of an earlier release that names no entry, which only 
 **Tests.** `check_history_tokens` in `listings.rs`, and `check_recorded_tokens` in `formats/upgrade.rs`. The upgrade tests compared tokens for equality. They now require
 that a new token starts with the released one, and that both give the same page.
 
-**Open.** `api/short_history_token_after_recovery.py` is the expected failure of the first limit. Both histories issue the same 8 bytes, so no gateway can tell them apart.
-Refusing every short token in a network that has had a recovery was rejected: released clients could then never follow a wallet there again.
+**Short tokens.** Both histories issue the same 8 bytes, so no gateway can tell them apart, and `api/short_history_token_after_recovery.py` skipped deposits. An oldest-first listing now refuses a short token whose epoch
+is from after the network's first recovery. That was first rejected, because clients of 0.2.0 or earlier can then not follow a wallet there until they are upgraded. But the alternative is a silent omission.
+A plain rotation refuses nothing: the gateway asks the aggregator for its losses, at most ten times a second, and only for short tokens in a network with a retired key.

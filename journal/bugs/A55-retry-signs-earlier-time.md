@@ -1,6 +1,6 @@
 # A55: a retry signed an earlier time
 
-**Found by** an independent tester, a model (`clients/second_worker_signs_earlier_time.mjs`). **Narrowed from 60 s to 1 s, and open.**
+**Found by** an independent tester, a model (`clients/second_worker_signs_earlier_time.mjs`). A first fix narrowed it from 60 s to 1 s, and [the second](#the-chain-extends-the-refusal) closed it.
 
 A long-running client signed a retry with an earlier `valid_until_ms` than another client's first attempt. The retry got a final error, and the id then settled. With `--funded`, a funded wallet's retry got the old refusal.
 
@@ -40,8 +40,23 @@ These ways to make a plain `submit` do that were weighed by reading, and not bui
 | `submit` remembers the signer of `signAction` | A program that stores the signed bytes and crashes would get a final error for them, while a signing that it does not know is in flight. That is the same bug. |
 | It renews with a guard that is always false, so the renewal cannot execute | The chain would answer every repeat with `PRECONDITION_FAILED` instead of the real cause |
 | Round the time to 10 s, and read only near a boundary | That evades the argument above, but another client's second signing is then later than a retry for 10 s instead of 1 s |
-| A flag in the request makes the chain extend its record to a lifetime from now | **Exact, and needs no key.** It changes the API, the packed stream and the sequencer. |
+| A flag in the request makes the chain extend its record to a lifetime from now | Exact, and needs no key. It seemed to change the packed stream too. |
 
-**Open.** With a plain `submit`, a retry that is signed within 1 s of the other client's signing: `clients/immediate_retry_signs_earlier_time.mjs` is its expected failure. A client's second signing from one checkpoint is also 1 ms later than another client's first.
+## The chain extends the refusal
 
-**Tests.** `a_running_client_signs_a_retry_with_no_earlier_time_than_another_client`, and its namesake in TypeScript. Both failed without the fix.
+Since [signed answers](../product/signed-answers.md), an SDK sends every refused operation again in `ConfirmOperation`, so only that call needed a field. The SDK reads the latest checkpoint after the refusal,
+and asks the chain to refuse the id up to that time plus the lifetime. No earlier signing can be later. If one has executed meanwhile, the answer is its receipt. The chain's signature covers the field, so a gateway cannot drop it.
+
+| Question | Choice | Why |
+|---|---|---|
+| Which signings? | Those whose time this client chose for a given id | An offline signer with a shorter lifetime follows the documented "strictly later" rule. An extension would refuse each of its retries, and each refusal would extend the record again. |
+| Who picks the time? | The client | The sequencer's confirmed time may be seconds old, if a gateway has forged the first error |
+| How far? | At most 5 minutes past the signing's own time | The call needs no key, so whoever has seen a refused signing can block its id. Without a bound, one old signing would do that for ever. |
+| And `EXPIRED`? | It gets a record too | The other signing expires up to a second later |
+
+**Cost.** One shared read of the checkpoint for such a refusal, and one before the client's next signing. Without the latter, two workers that retry an id in turn could refuse each other for ever.
+
+**Not covered.** A signing that another process has stored, whose error is about its own time as documented. And a forward step of checkpoint time by over 5 minutes within that second.
+
+**Tests.** `a_running_client_signs_a_retry_with_no_earlier_time_than_another_client` for the first fix. For the second: that script, `a_final_error_of_a_retry_covers_another_clients_signing_from_a_later_checkpoint`,
+its namesake in TypeScript, and `a_confirmation_extends_a_new_recorded_or_expired_refusal_up_to_the_limit` in the simulation.

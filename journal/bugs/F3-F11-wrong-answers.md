@@ -46,7 +46,7 @@ Release 0.2.0 used log ids again after a recovery, and recorded none. So a resto
 still moves it aside and copies their data ([L5](L5-discarded-history-overwrites-peers.md)). It no longer blames a recovery or reports `diverged` meanwhile, and `devnet up` waits
 for its restart. Test: `a_devnet_starts_with_a_backup_from_before_its_upgrade`.
 
-A history's id came from `DefaultHasher`, which may differ between builds (F19). It is now XXH3 of the Borsh encoding.
+A history's id came from `DefaultHasher`, which may differ between builds (F19). It is now XXH3 of the Borsh encoding. `the_id_of_a_history_is_frozen` has a value from the reference library.
 
 ## F11: the explorer
 

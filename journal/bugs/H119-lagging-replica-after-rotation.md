@@ -17,6 +17,13 @@ A chain checks the signature of its last stored certificate, and the aggregator 
 | Also continue a peer with another tail | Raft would keep that peer's log up to the last shared id, and the purged one of those has no checksum to compare |
 | Compare the archives | It was tried for L5, and failed |
 
-**What remains.** The group still waits for the operator beside such a tail, or if it has not flushed since the rotation.
+**The rest.** That fix still waited for the operator in two cases.
 
-**Tests.** That script, and `a_log_from_after_the_last_rotation_continues_a_lagging_peer_but_no_other_tail`.
+| Case | Fix | Rejected |
+|---|---|---|
+| The group had not flushed since the rotation | The unflushed entries count as evidence too: a stored certificate under the key, or the aggregator's rotation | Applying them first: nobody knows yet that they are committed |
+| A deposed leader's uncommitted entries | The most recent log names that tail in its probes, and the peer renames its directory and starts empty, as in [F8](F3-F11-wrong-answers.md#f8-a-backup-from-before-an-upgrade). That is right for a discarded disk too. | Trusting a peer that has seen the key too, which misses a leader that was deposed before the rotation |
+
+A tail is void only if the third replica's log is continued, as without a rotation. So a deposed leader beside an empty disk still waits: the most recent log could be a restored one.
+
+**Tests.** That script with `--recovery`, `--unflushed` and `--deposed`, and `a_log_from_after_the_last_rotation_continues_a_lagging_peer_and_voids_another_tail`.

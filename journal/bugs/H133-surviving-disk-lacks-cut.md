@@ -17,3 +17,5 @@
 **Cost.** The frozen table stays in memory for 2 s, and a restart replays that much more. A chain replica that lags by more, or was down, still needs another source, which no timing can change.
 
 **Test.** The simulation's `LargerSite` again recovers from the disks alone, and may lose at most 2 s even if the archive is impaired.
+
+**A hole in the fix.** The delay [also expired after the disaster](../replication/log-archive.md#a-flush-that-outlived-its-site). An independent tester, a model, showed that in 3 of 24 rounds of `recovery/surviving_disk_lacks_cut.py`.

@@ -27,11 +27,15 @@ which must succeed, so no check can refuse it. The same holds for an original th
 |---|---|
 | A marker in the operator's home directory | Any other machine lacks it |
 | A marker in the hosts' bundles, or a look at the object store | The first is lost with their disks, and the second is optional and empty for a young network |
-| A maximum age of the genesis | It refuses a late first start, and allows an early reset |
 | A random aggregator key at init | Wallets and clients know only the network id, so they would accept the reset network all the same |
 | A random network id at init | It would make the reset another network, also after a snapshot. But `deploy generate` prints the id, and each bundle, record and certificate is signed for it, so the hosts could not start before the init. |
 
-## Why the two open cases have no fix
+## The marker expires
+
+The clock is the one input that differs between a first start and a reset, so a marker that is over 6 hours old now needs `--force` too. This was first rejected because it refuses a late first start and allows an early reset.
+But a late start costs one flag, and a network that loses every disk in its first hours has little to lose. Both open cases remain within that time, which is what their scripts show.
+
+## Why the two open cases have no complete fix
 
 Compare two runs of `deploy init`. In the first, the network has never run. In the second it has, and then every host was rebuilt from the generated bundles, and the operator's directory is the snapshot or the unused original.
 Each file, inode and process that the command can reach is the same in both, and only the clock differs, which a late first start changes as well. The first must succeed, so the second does.

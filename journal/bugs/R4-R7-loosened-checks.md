@@ -29,6 +29,9 @@ Any half of the gateways includes one of them. The check is unchanged. Test: `a_
 The rotation now needs that majority, unless it is forced. An announcement that is never followed up lasts 10 minutes, in which reads do not outlast an outage. It is kept in memory only, so a gateway that
 restarts and then reaches no aggregator replica forgets it. A client that knows the rotation then gets a retriable error, as it does with the fix.
 
+The test first sent the update without any command. Only `rotate-key --force` can still do that, and `after_an_unannounced_rotation_no_certificate_verifies_without_its_proof` keeps that case:
+such a certificate fails verification, and has its proof once the aggregator is back.
+
 ## A wrong check of waiting requests
 
 Seed 500186 on e35e78a failed because the check after an undecided expiry took a follower's `NOT_SEQUENCER` for a waiting request. Some calls go once to a random replica, and that answer named the sequencer.

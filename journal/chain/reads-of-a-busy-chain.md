@@ -45,3 +45,22 @@ Pages of history took 53% of their CPU time on the sequencer's main thread, alth
 
 A gateway now spaces a batch of reads by 4 ms behind an unanswered one, because each batch costs a round trip to a follower. A lane's batch may also have up to eight times its nominal cost if the last one was that much faster:
 a search of the wallet index is charged 1 ms, so each page had its own snapshot. [The measurements](../network/unary-path.md#measurements) cover these changes together.
+
+## Old statuses in blocks
+
+On a quiet machine, 20,000 old statuses a second had a median of 2.4 s. A profile on a busy machine showed nothing, because its slower epochs had 94 items and were archived alone. At 34 items an epoch, they go into blocks, and the
+sequencer spent its time decoding those. Each status decoded its block to confirm the transfer id, shared with no other call. Only 16 rebuilt blocks then stayed in memory.
+
+| 700 transfers/s for 100 s, and 2,800 old statuses a second for the last 8 s | Answered a second | Failed | p99 |
+|---|---|---|---|
+| Before | 679 | 17,516 | Over 10 s |
+| A single look-up joins the shared load of its block, and reads of single items keep 64 MiB of witnesses | 2,869 | 0 | 1.5 s |
+
+That is one run each on four cores beside compilers, with both changes together. Subscribers keep the small cache, because they would fill the large one in passing.
+
+On a quiet machine, `old-statuses` then answered 19,882 of 20,000 a second and none failed. The median was 1.2 s and the p99 4.0 s, against 2.4 and 8.4 s, so **the goal's p99 of 1 s is still missed.** Settlement's p99 rose from 85 to 98 ms.
+[More threads for a gateway](../../experiments/quiet-chain-bypass/gateway-threads.patch) did not help `balances`: 36,100 of 50,000 a second, against 46,400 on another such machine. They were reverted. The next suspect, for
+both, is the limit of two threads that poll a sequencer's reads.
+
+**A limit also remains** for statuses that are spread over more than about 200,000 transfers in small epochs: each miss rebuilds a block, on one thread. Further threads would multiply about 130 a second by the spare cores, and
+were not built. Followers that serve certified answers would triple it. Only random access within a block removes it.

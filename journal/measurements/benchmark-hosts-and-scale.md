@@ -62,3 +62,20 @@ the CPU times mean anything, and they are perhaps twice those of a quiet machine
 - **Audits replay every signature** on the load machines: 25 µs a row.
 - **No run of 2,000 or 4,000 chains was made for this entry.** The limits that counting showed are removed: the connections of the direct reads and of the replicas' comparison are bounded,
   and the sampler and the reads of the network's status slow down with the size.
+
+## The final checks
+
+`one-destination` for 12 s took over 100 s, and a fourfold overload gave no result in 170 s. A model profiled the phases on four cores beside compilers, one run each.
+
+| Phase | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Final balances | One batch at a time for each chain, in random key order, so most wallets missed the block cache | Key order, and eight batches at a time on four connections | About 50 µs of CPU a wallet, and 50 s for a chain of a million on one thread | 16 µs. 600,000 wallets took 4 s. |
+| Unanswered rows | A status for each executed one, which rebuilds a block | The sources' exit streams give the receipts. 5,000 rows still get a status. | Not measured alone | 10 s for 946,000 rows |
+| All of them | The nodes kept the few cores of their layout | They get every core after the timed part | | Not measured alone |
+| Stored bytes | Each replica flushes | It overlaps with the reads and audits, except with an object store | 2 to 9 s | 0 s |
+
+After an overload on those cores, 2 million wallets still took 71 s. Each 50 wallets are one hand-over between threads, which probably waited for a CPU.
+On a quiet machine of 32 cores, `one-destination` for 12 s then took 51 s in all, and the fourfold overload 131 s. With 4,000 chains the latency is printed in time, but reading the nodes' counters took 28 s,
+and that run was stopped before its checks.
+
+Half of an audit is its signatures. It keeps the slower library on purpose, so that it [does not depend on the verifier](../protocol/signatures.md) that admitted them.

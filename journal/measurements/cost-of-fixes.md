@@ -16,4 +16,4 @@ The hub's added CPU is probably the confirmation of checkpoints (L7), and the ad
 A third comparison, of `f9d41f7` with seed 4101, had a p99 of 154, 149 and 369 ms against 173, 250 and 573, and 16.5 to 17.3 cores against 16.2 to 16.4. The virtual CPUs waited 88, 144 and 333 s in
 the runs of 0.2.0, and 14, 2 and 357 s in the others, so its lower p99 is no gain.
 
-The last, of `0e9fb1e` with seed 5101, is in [Performance](../../docs/performance.md#cost-of-the-correctness-fixes). The virtual CPUs waited 23, 3 and 68 s in the runs of 0.2.0, and 34, 29 and 6 s in the others.
+The last, of `0e9fb1e` with seed 5101, is in [Performance](performance-0.3.md#cost-of-the-correctness-fixes). The virtual CPUs waited 23, 3 and 68 s in the runs of 0.2.0, and 34, 29 and 6 s in the others.

@@ -53,7 +53,7 @@ One run each, with a seal delay of 35 ms. The hosts were not ranked by speed.
 
 | Commit | Run | p50, ms | p99 | Other figures |
 |---|---|---|---|---|
-| `0ae4d25` | `peak`, 170 s, seed 7010: windows between [six faults](../../docs/performance.md#failures) | 104 to 113 | 148 to 170 | 23.9 cores; PSS 9.3 GiB; 10.9 kB written and 3,009 B stored a transfer |
+| `0ae4d25` | `peak`, 170 s, seed 7010: windows between [six faults](performance-0.3.md#failures) | 104 to 113 | 148 to 170 | 23.9 cores; PSS 9.3 GiB; 10.9 kB written and 3,009 B stored a transfer |
 | `5b9ac30` | `peak`, 45 s, zones 60 ms apart | 476 | 554 | Worst chain 572 ms; no election |
 | `5b9ac30` | `highest-rate --rate 130000`, 30 s | 201 | 477 | Worst chain 761 ms; 38 cores; PSS 11.6 GiB; 5,230 B written and 2,234 B stored; no election |
 | `5b9ac30` | `one-source --rate 200000`, 20 s | 601 | 3,992 | 204,000 exits/s in the two best 5 s windows; the sequencer used 3.2 cores over 25 s; audit 74 s |

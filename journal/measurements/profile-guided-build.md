@@ -39,5 +39,5 @@ A fourth pair of `peak` lost one side to [an abort of the load generator](../net
 | Release | 1.0 | 84 | 150 | 197 | 15.1 |
 | Profile-guided | 0.4 | 78 | 124 | 149 | 12.3 |
 
-[Performance](../../docs/performance.md#profile-guided-build) has its runs at 200,000 and 300,000 transfers/s. In the second, a transfer took 96 µs on the nodes and 18 in the load generator.
+[Performance](performance-0.3.md#profile-guided-build) has its runs at 200,000 and 300,000 transfers/s. In the second, a transfer took 96 µs on the nodes and 18 in the load generator.
 A p99 of 2 s with those bursts [needs about 70](many-chains.md#roofline).

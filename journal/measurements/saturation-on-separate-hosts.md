@@ -69,4 +69,6 @@ On such a slow machine the trace's first lie took up to 40 s, because it races t
 7. What is the highest rate of 300 chains on 24 hosts?
 8. At 4,000 chains under load, which one machine cannot carry: how long do a killed sequencer and the operator's commands take?
 
-[Where the time goes](where-the-time-goes.md) answers 5 and 8. Questions 6 and 7 have not been run.
+9. What breaks at the whole growth target, with and without a lost zone? Is the busiest chains' wait cured by their placement, by their priority, or by neither?
+
+[One table](after-the-parallel-apply.md) answers 5 and 8, and [the latest](where-the-time-goes.md) 6, 7 and 9.

@@ -19,7 +19,10 @@ The file is now cut into chunks of whole rows, which are split and parsed in par
 | Now | 569 MiB | 80 | 115 and 65 |
 
 In the faster run the rows took 26 s, now on all cores, and the files of 12,000 nodes 39 s, with a sync for each. The goal of 30 s is not shown. Checking every row as if there were short ones
-costs much of the added CPU. One sync of the file system before the last file would remove most of the second part, and was not tried.
+costs much of the added CPU.
+
+The nodes' files are now written by up to 128 threads, whose syncs share the journal's commits. For 4,000 chains without allocations on those cores, in turn, that took 12 and 8 s instead of 20 and 28 s.
+One sync of the whole file system was rejected by reasoning: it also waits for every other program's writes.
 
 ## Operator commands
 

@@ -1,75 +1,77 @@
 # Where the time goes
 
-After AVX2 signatures, paged maps, the parallel apply and fewer idle wake-ups. Each figure is one run with default settings unless it says otherwise. Every run in the tables passed all checks and missed no deadline.
-[The earlier table](after-the-packed-stream.md) has 1,000 chains on separate machines, and a lost zone.
+Release 0.4.0 and the builds before it. Each figure is one run with default settings unless it says otherwise. [The earlier table](after-the-parallel-apply.md) has the killed sequencer and the cost of idle chains.
 
-## Half of the growth target
+**The growth target is missed, and at its rate the network can collapse.** No completed check found a wrong answer.
 
-30 hosts and 5 load machines, all virtual machines of 8 cores about 2 ms apart. Their traffic goes through tunnels, which take about 0.7 cores of each. The runs had 4,000 chains and 8 million wallets, at 100,000
-transfers/s, and 300,000/s for a third of the time. No zone was lost. The last three replayed one trace of 45 s on the same machines, in this order.
+## The growth target
 
-| | `f0fb6dc4`, 36 s, other machines without AVX-512 | `0be736e2` | `88c5e264`, before these changes | `0be736e2`, with chains 0 and 1 at nice -15 |
+30 hosts and 8 load machines, all virtual machines of 8 cores about 2 ms apart, whose traffic goes through tunnels. A host lost a median of 11 to 15% of its CPU to steal, and the worst one 39 to 62%. The load machines
+lost up to 54%. The first two runs share machines, and so do the last two. All have 4,000 chains, and three times the lower rate in their second third. The wallet counts keep the preparation short; the disks' limit was not tried.
+
+| | `a53b9efc` | `7a504e16`, with [the new placement](../product/dominant-chains.md) | 0.4.0 | 0.4.0, with a zone cut off for 10 s at the peak |
 |---|---|---|---|---|
-| p50; p99; the longest, s | 0.82; 17.7; 26 | 0.43; **28.4;** 42 | 0.50; **26.2;** 29 | 0.50; **10.2;** 20 |
-| p99 just before the peak, s | 1.0 | 0.5 to 0.6 | 0.7 to 1.2 | 0.4 to 0.6 |
-| Each destination's median: half, 90% and the last of them, s | 0.43, 0.65, 8.8 | 0.26, 0.35, 13.7 | | 0.37, 0.53, 3.5 |
-| Mean ms: source commit, certificate, delivery, destination commit, certificate | 680, 78, 114, 824, 86 | 190, 36, 1,430, 3,192, 75 | | 160, 39, 124, 98, 49 |
-| Chain 1 at the peak, where it is sent 120,000/s: credits; epochs a second | | About 25,000; 3.5 | About 40,000; 3.3 | **About 115,000; 20** |
-| Its leader's host, %: computing, kernel, stolen, idle | | 34, 28, 9, 28 | 33, 26, 14, 26 | 34, 29, 1, 35 |
-| A typical host, likewise | | 25, 29, 4, 41 | | |
-| The most stolen from a host; from a load machine, % | 11; 59 | 35; 7 | | Not recorded; 48 |
-| The nodes' CPU for a transfer, µs | 619 | 589 | 582 | 547 |
-| Elections and handovers | 350 | 367 | 449 | 1,090 |
-| The slowest 1% | From chain 0 to chain 1 | The same | To chain 1 | To chain 1 |
+| Transfers/s; seconds; wallets | 200,000 and 600,000; 45; 8 million | Half of that rate | Half of that rate | 200,000 and 600,000; 60; 20 million |
+| p50; p99, s | 7.8; **5.7% unfinished** | 1.2; **13.2** | 1.7; **15.8** | **72% unfinished** |
+| Missed deadlines | 115 | 1 | 49 | 7,626 |
+| Each destination's median: half, 90% and the last of them, s | 2.9, 5.2, 31 | 0.71, 1.1, 6.8 | 0.92, 1.8, 8.5 | |
+| Mean ms: source commit, certificate, delivery, destination commit, certificate | 901, 86, 559, 184, 71 | 324, 51, 111, 272, 67 | 272, 72, 282, 175, 64 | 431, 104, 6,338, 406, 117 |
+| A typical host, %: computing, kernel, stolen, idle | 32, 33, 11, 21 | 26, 26, 15, 26 | 24, 26, 14, 24 | 32, 32, 13, 18 |
+| The nodes' CPU for a row, µs | 400 | 532 | 562 | 454 |
+| Elections and handovers; connections opened | 2,236; 683,000 | 1,157; 319,000 | 1,822; 520,000 | 7,766; 3.4 million |
+| The slowest 1% | From chain 0. The load generator also fell behind. | To chains 0, 1 and 2 | To chain 1, and after its source's certificate | |
 
-**The limit** is about 22 ms: nine round trips and four syncs in a row. At the floors of 6.2 µs a transfer and 0.6 ms an epoch, the second run needs 11 cores. It took 76.
+**The limit** is about 22 ms: nine round trips and four syncs in a row. At the floors of 6.2 µs a transfer and 0.6 ms an epoch, the third run needs 6 cores. It took 81. Half of the rate had a p99 of 26 to 28 s and no missed
+deadline [before](after-the-parallel-apply.md), on other machines. **No run compares the old and the new code's deadlines on the same machines.**
 
-- **The changes did not move the p99.** The guess was that chain 1's applier thread was saturated. With a parallel apply, its whole leader took 0.94 cores at the peak.
-- **Chain 1 mostly waits.** Its leader shared a host with small chains that took 3.6 cores. As soon as their load ended, the same process credited 195,000/s. A host of the aggregator was 90% idle meanwhile.
-- **The last run points to scheduling or placement, but does not prove it.** Besides the priority, chain 1's leader moved to a host with less steal, and three runs had already touched the machines' memory.
-  The nodes' stages then had a p99 of at most 2 s each, and clients saw 8 s from the source's certificate on. One load machine lost 48% of its CPU, which may explain that.
-- **The first run on new machines starts slowly:** a p99 of 6.7 and 9.6 s in the first second, against 1.2 and 1.4 s in later runs.
-- **The next attempts** are a lower priority for chains of a low weight, and fewer chains on the hosts of the busiest ones. The full target of 600,000/s has still not been run.
+- **The largest bottleneck was the busiest destination's main thread,** which waited for a CPU. With a host of its own it credits 100,000 to 113,000 a second instead of 24,000, and commits in 25 ms.
+- **Then both busy sequencers stayed on a slow host,** because [an idle move had used up their minute](../replication/leadership-follows-speed.md#an-idle-move-used-up-the-minute). That is the second run's tail. In the third, both led from idle hosts.
+- **The third run's tail is not traced.** The nodes' stages have a p99 of at most 4 s, and clients saw 13.7 s from the source's certificate on. That leaves the subscription's path through a gateway, and the load machine. Its first 10 s, in which
+  gateways first dial every chain, had a p99 of 5 to 10 s and missed deadlines.
+- **The last run collapsed in its first seconds,** at 200,000/s and before the cut. Sequencers reported lost relayers and handed over, and each successor dialled the whole hub again. It had not recovered 25 s after the load.
+  The first run had no such report. Two changes between them may feed that storm: a sequencer leaves lost relayers sooner under overload (`ecbf722d`), and an idle move no longer delays the next. Neither was tested alone (H151).
+- The rate and the chain count were not raised further.
 
-## 4,000 chains at 15,000 transfers/s
+### What stands in the way
 
-On one machine of 32 cores, that run was stopped after 5 minutes without a result. These figures are from the 30 hosts, where the nodes took 50 to 55 cores. The usual p99 was 0.2 to 0.5 s.
+**Wake-ups of small replicas.** An ordinary host runs about 400. At 100,000/s they woke 14,000 times a second, for 150 µs each, with a flat profile. The tunnels took up to 1.4 cores more, and the idle network alone takes a fifth of a host.
+Its active chains got 2,700 messages a second from relayers, 1,000 from followers, 700 from checkers, and 2,500 from leaders and gateways. No single source is a third.
 
-| During the load | It took | The worst second's p99 | Goal |
+`seal_delay_ms = 400` did not help at the full rate: small chains still took about 3 cores of each host. So bundles and calls cost as much as epochs. Fewer wake-ups need many chains in one process, or one connection for each host.
+
+## 24 hosts
+
+The first set of machines, with a median steal of 12 to 17%.
+
+| Run | Build | Measured | Goal |
 |---|---|---|---|
-| Chain 5's sequencer is killed | | 0.39 s for that chain over the next 5 s | 1 s |
-| `status` | 0.5 s | No change | 10 s, and a rise of under half |
-| `status --replicas` | About 7 s | **2.7 s** | The same |
-| `deploy status` | 8.0 s | **0.6 s** | The same |
-| `list-token` | 0.6 s | **3.7 s** | The same |
-| `admit-chain` | 0.8 s | **3.7 s** | The same |
-| `rotate-key operator` | **13.7 s** | **7.5 s** | The same |
+| `zipf-rate`, 300 chains, 8 s at each of 400,000, 600,000, 800,000 and 1 million/s | `a53b9efc` | Each second's p99: 0.4 to 2.0, 1.2 to 3.1, 1.6 to 4.6 and 2.2 to 4.0 s. 122 µs a transfer. | 2 million/s at 2 s |
+| `large-network`, 40 s | `7a504e16` | p50 0.29 s, p99 **1.35 s.** One host with 24% steal led the destinations of 60% of the slowest 1%. | 0.4 s |
+| `zipf-network`: the 5 s after a zone is cut off | `7a504e16` | **4.2 s,** after 1.9 s before it. No missed deadline. | 2 s |
+| That zone's return, 22 s later | | 0.7 to 1.5 s in each of the next 10 s. Its catch-up was not timed. | 1 s |
+| `large-network` for 10 minutes, with 8 million wallets, **stopped before its audits** | `a53b9efc` | No follower found its leader silent. **About 3,000 changes of leader,** which did not end. | No election; handovers end |
 
-The first and third rows ran `f0fb6dc4`, and the others `0be736e2`. Why a registry change delays transfers is not traced. The suspect is that 4,000 sequencers fetch it from the aggregator at once.
+The hosts' steal changed throughout, and rises with a host's own load, so the last row cannot show whether handovers end at constant speeds.
+
+## The operator's commands at 4,000 chains
+
+30 hosts at 15,000 transfers/s, on `7a504e16`. The usual p99 was about 1.0 s, and the median steal 23%. The admitted chain's replicas did not exist, so later commands waited for them.
+
+| Command | It took, s | The worst second's p99, s |
+|---|---|---|
+| `list-token` | 1.5 | 3.5. On other machines: 3.9, and 4.0 with [the SDK's smaller refresh](../protocol/registry-changes.md#at-4000-chains-a-proxy-on-each-host). |
+| `admit-chain` | 7.3 | 3.2 |
+| `status` | 1.6 | No change |
+| `deploy status` | 19, and it reported 14 nodes down or behind | 1.8 |
+| `rotate-key operator` | 45 | 7.2, and **27 missed deadlines** while every connection was made again |
 
 ## On one machine
 
-32 AMD EPYC cores without other work. Three alternating runs:
+32 AMD EPYC cores. [Performance](../../docs/performance.md) has the comparison with release 0.3.0, and the long run.
 
-| Scenario | Figure | `88c5e264` | `3a4d26cb` |
+| Run | Build | Measured | Goal |
 |---|---|---|---|
-| `peak`, 12 s | p99, ms | 122, 119, 143 | 129, 118, 119 |
-| | The nodes' CPU for a transfer, µs | 1,061, 1,083, 1,118 | 1,065, 1,031, 1,045 |
-| | Written, kB | 12.0, 12.0, 11.9 | 12.0, 11.7, 11.7 |
-| `highest-rate`, 8 s | p99, s | 2.9, 1.7, 1.6 | 1.7, 1.1, 1.0 |
-| | The nodes' CPU for a transfer, µs | 140, 140, 141 | 134, 134, 135 |
+| `peak --chain-count 4000`, 20 s, **stopped before its checks** | `7899ca4a` | Ready in 38 s. p50 4.8 s and p99 **16.4 s**, with up to 685 runnable threads, and 30,700 of 32,768 process ids in use. | 1 s |
+| `one-destination`, 12 s at 350,000/s | `68f62496` | p99 6.5 s; 64 µs a transfer | 1.2 million/s at 2 s |
 
-Returns, outflow limits, signed answers and API keys lie between these commits too. Their own cost when unused is not separated.
-
-Single runs, each commit on another such machine:
-
-| Scenario | `88c5e264` | `96d419cd` |
-|---|---|---|
-| `one-source`, 12 s at 350,000/s: p99; CPU for a transfer | 6.0 s; 65 µs | 2.5 s; 55 µs |
-| `one-destination`, likewise | 7.0 s; 68 µs | Stopped after 100 s, on a host with much steal. Beside other work it passed with 12.6 s, and its load generator fell behind. |
-| `peak --chain-count 1000`, 12 s: p99 | | 309 ms |
-| `idle`, 300 chains, their first 30 s | | 0.74 cores |
-| `peak` with a power loss of 2 s: the longest transfer | 16.6 and 15.5 s | 16.4 s |
-| `peak --seal-delay-ms 10`: p99 | | 255 ms against 119, on `fa660052` |
-
-**Cost has still hardly moved.** [The counts of a small epoch](../replication/small-epoch-counts.md) and [the stages of a busy chain](../chain/busy-chain-stages.md) say what stands in the way.
+[Small clients](../network/overload-bounds-in-time.md#at-full-size), [the cost of a transfer](../chain/transfer-cost-goals.md) and [that of an epoch](../replication/small-epoch-counts.md) have their own entries.

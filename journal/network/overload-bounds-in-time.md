@@ -83,7 +83,8 @@ Apart from these, no change's own gain was measured: a release build took 20 min
 - A load of an old epoch waits in the queue of each client that needs it, and the first turn serves all. Queueing it once would let its first client's backlog delay the others.
 - Requests, responses and subscriptions each have their own pool of bytes. With one pool, unread responses left other clients 64 KiB for a request (F12).
 - An epoch has at most 13,000 exits and as many credits, and a gateway splits a page between epochs, so a message fits gRPC's default of 4 MiB (F14). Splitting an epoch would break the released
-  clients, which verify each as a whole. Larger epochs of earlier releases are still sent whole.
+  clients, which verify each as a whole. Larger epochs of earlier releases are still sent whole: in parts, a released consumer that resumes from `next_height` would credit
+  the first parts twice, and a request field for parts is no easier to set than the client's limit.
 
 ## Tuning on real load
 
@@ -150,6 +151,23 @@ The reproduction of H10, with 7,000 transfers/s for 60 s on 6 busy cores in all,
 - Polls of `GetTransferStatus`, which the TypeScript SDK of 0.3.0 makes, are not slowed. Refusals on a stream are not paced: at six times the capacity the gateways sent 25 million, with two thirds of a core.
 - The benchmark's history checker sees each row as a call of its own, so only the simulation checks the order within a shed, expired or merged call.
 
+## At full size
+
+`scripts/measure_clients.py` on a quiet machine of 32 cores, with all checks. No answer was wrong.
+
+| Measurement | Result | Goal |
+|---|---|---|
+| `overload`, two runs: 120,000/s for 60 s on 2 cores | 36,700 to 40,300 and 36,600 to 39,100 settled a second, in each 15 s. At a steady 37,000/s the p99 is 1.06 s, so that is about the capacity. | 90% of the capacity: met |
+| | No missed deadline. No election in one run, and two in the other. | None: **missed once** |
+| | The nodes' PSS grew from 1.5 to 8.4 GiB, by 0.7 to 0.9 GiB in the last 15 s | Twice that at capacity: **missed.** A run of 76 s at 37,000/s peaked at 3.0 GiB. |
+| `peak:3000`: 20,000 clients, and 30,000 reads a second | **It collapsed:** 17,900 reads a second, 478,470 failed, and the transfers' p99 was 19.5 s | 15,000/s at 200 ms: **missed** |
+
+- **The memory is the replicas'.** With 5 chains on one core, the gateways stayed at 80 MB. In 48 s the sequencers grew to 270 to 430 MB and the followers to about 140 MB, both ever more slowly. At a sustainable 10,000/s, no replica passed 120 MB.
+  The guess was that late reads keep 25 s of epochs in memory, but a build without that rule grew as fast. The cause is not traced.
+- **A read of a quiet chain shares nothing.** With 2,000 reads a second on 20 chains, beside compilers, each cost the chains 210 µs and the gateways 225 µs. Both profiles are flat. Such a read pays for its own message,
+  confirmation of leadership and changes of thread. At that cost the goal's 150,000 reads a second need 65 cores, and 30,000 fill what 300 chains leave of 20.
+- **Pings probably deepen that collapse.** The Rust SDK pings a connection with a waiting call every 250 ms, so 20,000 slow clients send up to 80,000 a second. A longer interval would delay every failover, and was not tried.
+
 ## A starved chain, large calls and repeated polls
 
 | Fault | Now | Rejected, by reasoning |
@@ -160,5 +178,8 @@ The reproduction of H10, with 7,000 transfers/s for 60 s on 6 busy cores in all,
 
 In the work limit's unit test, a starved chain's epochs take 3 s without the first change, and under 1.1 s with it. **H135 was not reproduced on real processes:** the test machine had no spare core, which the fault needs, and a light
 client's slowest call took 2.4 s before and 2.2 s after. The change of leader that the tester saw was not traced.
+Nor does the simulation show it: its delays do not grow with a task's size, so two tests of floods there passed with both changes undone, and were deleted.
 
 The independent history checker now also checks the order within calls that expire, are shed or overlap, as `call_order`.
+
+The simulation had never merged calls, because each of its connections is a client of its own at a gateway. A first test of merged calls therefore passed with their parts swapped. Its calls now share a forwarded address.

@@ -23,7 +23,7 @@ A developer, a model, read both SDKs and the wallet, query and export commands.
 | | `export` skips a silent closed chain | Its marker file keeps `reconcile` incomplete | Holds. Fixed for a member without an epoch: H45 |
 | | A stream's failed cursor check | Repeated at the next heartbeat, with the network's status | Fixed: A60 |
 | Cache | A policy accepts outputs for 10 s | The exit stays claimable | R24 |
-| | The time, for 60 s | Dropped after `EXPIRED` or a later receipt. A given id needs a reading of at most 1 s. | Narrowed: A55 |
+| | The time, for 60 s | Dropped after `EXPIRED` or a later receipt. A given id needs a reading of at most 1 s. | Fixed: A55 |
 | | A payout's guards and paid rows | Read again after a change of the aggregator's key | Fixed: L30 |
 | | A chain's pause, quota or software | Selects only calls and batch sizes | Holds |
 | | The token list | Confirmed wherever it must be complete | H33 |

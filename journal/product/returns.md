@@ -41,6 +41,4 @@ On a debug build, on a shared machine. The cost for payments without the flags w
 | `buttonwood-simulation --returns --seed 1000 --count 40` | 4,025 returns in 32 of the seeds, and no failure |
 | `history_checker/returns.py`, 3 chains, 30 s of process and disk faults | 680 exits, 81 of them returned, 18 faults, and no violation |
 
-## Not built
-
-Retirement and refunds. They can append `refunds` to the epoch's extension, which no release has stored yet, and have the tag `0x29`.
+[Retirement and refunds](retirement.md) came later.

@@ -65,3 +65,6 @@ No answer was wrong. It found two faults:
 
 **The goal of 70% is still missed.** The reused nodes also speed up the withdrawal's receipt, which lowers the share. The rest of a wait is decoding the credit, encoding its exit for the request, whose addresses are bech32 text, and
 a second attempt's timer and abort signal. A multiproof would save only the two hashes that are left.
+
+A later profile, also beside compilers, measured 60%, with pairs from 46 to 74%. Of its samples, verifying credits and encoding their exits took 4% each, and the garbage collector 23%. No change was made, because
+none of that size could be told from the noise.

@@ -63,4 +63,4 @@ A checker now [spaces its batches](../replication/small-epoch-counts.md#changes)
 ## Slow disks
 
 With syncs of 1 to 5 s on all aggregator replicas, a commit takes up to 10 s. A checker gave up on its batch after 5 s, and the repeat needed a whole commit of its own, so a chain's epochs were certified more slowly than it sealed them.
-A withdrawal took 92 and 114 s in 2 of 13 simulated runs, and over 120 s after a change of the schedule. A checker now waits for 9.5 s while the leader answers pings. 16 seeds then took 9 to 36 s (H141).
+A withdrawal took 92 and 114 s in 2 of 13 simulated runs, and over 120 s after a change of the schedule. A checker now waits for 9.5 s while the leader answers pings. 16 seeds then took 9 to 36 s, which was [H141](../bugs/H134-H141-tests-with-little-margin.md).

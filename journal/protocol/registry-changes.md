@@ -58,3 +58,21 @@ showed no gain. It now comes first, which was not measured.
 - Listing a token changes every default filter, so each destination subscribes to each source again: 89,700 subscriptions at 300 chains.
   That is the likely cause of the 712 ms.
 - A change of a setting does not touch the registry. Its 404 ms probably come from restarting all of a host's nodes at once.
+
+## At 4,000 chains: a proxy on each host
+
+Listing a token or admitting a chain raised the p99 from under 0.5 to 3.7 s on 30 hosts. A sequencer closes its idle connections to the aggregator. So all 4,000 dialled its leader at once for the new entry, and
+each stopped certifying until it had that entry.
+
+| Option | Verdict |
+|---|---|
+| Keep those connections | 4,000 idle connections at the leader, and as many handshakes after each of its failovers |
+| The checker adds the entries to its answer | A bundle or a client often names the version first |
+| Pull from the checker's own registry | A checker that has missed a recovery would hand out replaced entries |
+| **The checker on the sequencer's host repeats the call to the aggregator, once for all its callers** | One call for each host and 50 ms. A sequencer that lacks the version afterwards asks the aggregator itself, and so does one that needs the *latest* version. |
+
+**That alone did not lower the clients' p99:** 3.5 s for a listing and 3.2 s for an admission, on other machines whose usual p99 was 1.0 s. The aggregator's CPU no longer rose, and certification's p99 over the run stayed
+within 150 ms. Every client, too, fails its next check under the new version, and then downloaded the genesis and 12,000 addresses to get one entry. The Rust SDK now asks with `is_refresh`, which leaves those out.
+
+**That did not lower it either:** 4.0 s against 3.9 s without it, in one run each on the same machines. So both guesses were at most part of the cause, which is still open. Both changes stay, because they remove work that grows with the chains:
+the aggregator's handshakes, and a download of megabytes that each client repeated every minute for its clock.

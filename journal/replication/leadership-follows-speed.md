@@ -85,3 +85,8 @@ passed, with a longest gap of 3.4 to 4.3 s, on a debug build and a busy machine.
 |---|---|
 | One table of peer health in place of the detectors | The table in `transport/src/endpoint/peer_health.rs` only feeds a sequencer's symptoms. The follower's detector, each connection's pings and the checkers' hedges remain, so a silent host is still found once for each group. They carry the tested limits of 400 to 800 ms, and each judges its own connection, which a link that loses large packets needs. |
 | Paced catch-up, an order of restarts, and a bound on the replay time | See [restarting every replica at once](mass-restart.md) |
+
+## An idle move used up the minute
+
+In a run of 4,000 chains, both of the busiest sequencers left their own hosts while the network was still idle, for one whose idle measure was better. Under load that host lost half of its CPU, and they stayed for the
+24 s that remained of their minute, while two other hosts of each group were 80% idle. Steal on an idle virtual machine is mostly the delay of its wake-ups, and predicts little. So an idle move now delays only the next idle move.

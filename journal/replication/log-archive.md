@@ -35,6 +35,13 @@ A first comparison, with a network that had no store at all, showed 4% and 10%. 
 
 With 300 chains at `peak`, `--disaster larger-site` passed once; its figures were not kept. `every-disk` has not run at that size.
 
+`scripts/drill-site-loss` runs that drill with a store of its own. One run each, on four cores of a machine with a load average of 60 to 300:
+
+| Build | Chains | Transfers/s | Withdrawals lost | Time lost | Resumed after | The archiver's CPU | p99 |
+|---|---|---|---|---|---|---|---|
+| Release, `a53b9efc` | 90 | 1,500 | 0 of 44,038 | 16 ms | 24.7 s | Not reported yet | Not reported yet |
+| Debug, `68f62496` | 12 | 600 | 15 of 10,573 | 66 ms | 15.7 s | 1.2% of the nodes' | 582 ms |
+
 In a debug build with 6 chains at 200 transfers/s, three chains in turn lost all three replicas to SIGKILL, and their disks, while bases expired every few seconds and the archiver was killed once.
 The archive reached the certified header each time. After `extract-chain`, `rebuild` and `restore`, the benchmark's history check found no violation and no missed deadline.
 
@@ -52,6 +59,21 @@ Two SeaweedFS servers with equal ports on one machine once left an object whose 
 Of 165 further seeds, six failed. Two indexed checkpoint reads that the harness had discarded, and one lacked a cancelled call in its history; the harness now handles both. Three were disasters of a site
 with a frequently flushing aggregator, which fits the limit of a surviving disk below. After these changes 40 seeds passed, but none of them needed the fallback to the archive.
 
+### H143: a damaged section under an intact header
+
+Seed 3000500 found no cut that had every chain. The store had damaged one byte of log object 7, in chain 1's entries. The archiver noticed that in its read-back, and loaded the catalog again. That read only headers,
+so it believed the catalog of object 7, and continued chain 1 after entries that the store did not have. For a minute `status` showed complete cuts that no recovery could reach, and the bases that had one expired.
+In production the gap would have lasted until that group's next base, for 5 to 10 minutes. Only one seed in hundreds showed it, because the simulation takes a base every few seconds; here a copy from a dead replica had stalled for its timeout of 60 s.
+
+A load now verifies every section of the newest object, and goes back until one is wholly intact. Earlier objects need no check: that object's writer had read them back, or had skipped them by the same rule. That also covers a
+crash between a write and its read-back. It costs one download of a second's entries at each start. My first guess, the known limit of a surviving disk's aggregator, was wrong: the seed had lost every disk.
+
+### A flush that outlived its site
+
+Seed 5000040 then failed with the same message, after the loss of the larger site. The aggregator delays each flush by 2 s, so that a surviving disk can go back to a checkpoint whose headers its lazy chain
+followers hold. But the delay was only a timer, and it also expired on the survivor after the disaster. A flush that had begun in the last moments then replaced the only state old enough for a cut. The flush now also waits until
+an entry that arrived after the delay is applied. A halted aggregator therefore keeps its last flush pending, and its log.
+
 ## Independent test
 
 Another model tested a devnet of three chains with SeaweedFS, at about 30 transfers/s, against an exact ledger. It covered rebuilds after kills under load and from exports, the loss of every disk (0.87 s lost), a second
@@ -64,3 +86,9 @@ Deleting the object that first listed the bases of a 6 s old archive left no usa
 - **A base is the whole local state.** A group with 100 GB gets one every two to five days, and its recovery replays that much log. Five minutes hold only for a young or quiet chain. It needs incremental tables.
 - **A lost chain's last epoch.** The certificate does not wait for the archive, so a power loss can leave the header out of reach. Zero loss needs the archiver's acknowledgement first.
 - **Recorded generations were not built.** The three detectors of a recovery remain.
+
+## The first drill at 300 chains found that no large archive could be read
+
+`deploy assemble-backup` failed with `length limit exceeded`. The S3 client bounded every response without a range at 64 KiB, which suits an error, but a listing passes that at a few hundred objects. So no archive
+with that many groups, or that many seconds of log, could be opened by a recovery or a restarted archiver. Every test and smaller drill had fewer objects, and the simulation's store has no HTTP. A page of a listing
+may now have 4 MiB, and the drill [then passed](../../docs/recovery.md#drill).

@@ -70,6 +70,20 @@ Each row is one run of `buttonwood-bench recovery-drill --scenario peak` on 32 c
 | `5b9ac30`, which exports 8 chains at a time | 15,000 | 868 ms | Unfinished after 565 s | Timed out at 720 s; every earlier step passed |
 | `afd5a91`, changed to 48 at a time | 15,000 | 296 ms | 172 s, of which the export took about 165 s | Passed in 368 s |
 
+In the last run, on 32 AMD EPYC cores, the cut kept 686,765 exits, and the 213,234 after it were lost.
+
+| Step | Seconds |
+|---|---|
+| Back up 957 MB under load | 43.4 |
+| Verify the backup | 5.7 |
+| Restore the hosts | 3.7 |
+| Start halted | 3.4 |
+| Accept the loss | 1.5 |
+| Settle on every chain | 2.8 |
+| Wait until caught up | 3.3 |
+| Export 1.4 GiB and reconcile | 172.4 |
+| Back up again | 36.2 |
+
 The export runs after the load, so it does not explain the p99. The commits differ in other ways, and the virtual CPUs waited 643 s
 for their host in the third run and 54 s in the fourth.
 

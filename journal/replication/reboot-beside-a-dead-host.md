@@ -21,4 +21,18 @@ The two safe bounds have 88,585 and 140,084 states. A first version named the de
 | No replacement of a voter while a replica is demoted | If that voter is dead, the group needs a recovery, although the demoted replica has returned |
 | A counter outside the disk, such as a TPM's | It tells a reboot from a rollback, and so needs no demotion. Hosts would have to provide one. |
 
+## The rule that is safe, and why it was not built either
+
+`Weakening::DemotionWithFixedVoters` is the third way out: the two voters answer no replacement until they have promoted the third replica. `asking_only_the_voters_is_safe_if_neither_can_be_replaced` finds no violation
+under the bounds of the counterexample above (16,126 states). A first version let a voter promote together with the other's replacement, and elected two leaders in 13 steps. Its price cannot be avoided by another rule. Take two runs that replicas 0 and 1 cannot tell apart:
+
+| | Replica 2 | While replica 0 hears nothing | Then |
+|---|---|---|---|
+| A reboot | Is dead | Replica 1 reboots | 0 and 1 reach only each other |
+| A rollback | Returns | Replica 1 commits with replica 2, or with a replacement of 0. Its disk then goes back to the start of that time. | The same |
+
+A rule that resumes the first run resumes the second, and loses those commits. So it must forbid them: during a demotion, nothing commits without both voters' present disks. The death of one voter's disk then needs a
+recovery of the network, for the aggregator, where today it needs `replace-host` once replica 2 is back. That turns a delay which the operator can end without loss into a loss, in a case that the fault model covers.
+Only state outside the three disks, or a bound on clocks, separates the two runs. The drill's row is therefore left out.
+
 Any demotion also loses a case that works today: the demoted replica returns just as one of the voters fails.

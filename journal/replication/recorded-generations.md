@@ -11,11 +11,15 @@ the registry entry that installs the aggregator's next key has a random id, a pa
 | L27: a follower with a stale registry looked discarded | Fixed | Fixed. The leader records the key with its own irrevocable command, or takes it from the command that installs it. Each request between replicas carries its fingerprint, and a follower records its registry only if that agrees. |
 | A34: `host restore` printed a cut that a kept replica had left | Fixed | Fixed. The command asks a running replica, and says so if the replica has resumed but has no next key yet. |
 | H117: a client rejected the recovered registry | Fixed | Fixed by the nodes' rule, unless the recovery has lost a rotation of the operator's or the aggregator's key. A lost rotation of the aggregator's key would need a number above that of an unknown earlier recovery, which an old `deployment` cannot choose. |
-| L18: `deploy init` in a snapshot | Remains: every disk that held it is lost | Refused if the log archive holds the network, which is the only record that survives. It remains without an archive. |
+| L18: `deploy init` in a snapshot | Remains: every disk that held it is lost | Refused if the log archive holds the network, which is the only record that survives. Also refused 6 hours after `deploy generate`. It remains before that, without an archive. |
 | L14: a recovery by 0.2.0 | Remains: that release wrote none | Nothing |
 | A16: a chain and half of the gateways are cut off on replaced hosts | Remains: they shake hands only with each other | Nothing |
-| A37: an 8-byte page token | Remains: it has no room for one | Nothing |
+| A37: an 8-byte page token | Remains: it has no room for one | [Refused](../bugs/A37-page-token-survives-recovery.md) for epochs from after a recovery |
 | H99: a recovery under a retired operator key | Remains: the member rightly refuses its signature | Nothing |
+
+**Refusals that were not added.** A16 and H99 both need a member that `accept-loss` does not reach, so it could refuse whenever one is down. But some member is down in most disasters, the flag that overrides the refusal
+would be routine, and one member could delay every recovery. For H117, the recovered registry's rotation pins fewer checkpoints than the lost one, which orders the two without a new format. But a second recovery from better
+sources pins more than the first, and a client would then return to the discarded registry. That trades a retriable error for a wrong answer.
 
 **Why the detectors stay.** A member restores its own chain, and a group that loses two disks continues, without the operator's signature, so the histories are needed in any case. The aggregator's markers detect the loss
 *before* anything is signed. The chain's comparisons serve data of released versions. What could go is the automatic undo of a recovery, which the fault tests require.

@@ -32,3 +32,20 @@ The schema is a set of lines that must stay a subset of the current ones, so add
 
 An encrypted key of a newer version was reported as malformed, and was not protected from being replaced by an
 output file. Both are fixed.
+
+## The review for 0.4.0
+
+Between 0.3.0 and 0.4.0, 17 commits edited the frozen files. Each line and sample that had changed was traced to its use in the release.
+
+| Change | Finding | Done |
+|---|---|---|
+| About 60 lines, and the samples of the old delivery, errors and history requests | Messages between nodes, whose version 0.4.0 raises | Left out |
+| The lines of `Attestation`, `EpochTransfers`, `Genesis`, `Operation`, `Output`, `Payment` and `Witness` | Stored or public. They were dropped when their encoders became hand-written. A round trip of a sample passes with two fields swapped, and `EpochTransfers` had no sample. | Restored. `released_layouts.rs` keeps the derived structs, and compares them with the encoders field by field. |
+| The first byte of 108 witness samples | The generator had drawn versions from 2 to 15, which every release refused and none stored. No other byte changed. | Left. New samples have only versions that their release accepts. |
+| `Stage::Settled`, from index 5 to 6 | A bug. On a `history.bin` of 0.3.0 with 1,206 transfers, `check-history` reported 96 violations, because it read `Settled` as `Returned`. | The index is restored, and the order of stages is written by hand |
+| `EXPORT_VERSION`, `WITNESS_VERSION` and both `FORMAT_VERSION`s | Now ranges. The archived networks hold the old values. | Left out |
+
+The schema missed the log archive's `MAGIC` and the bits that announce returns, because it selects constants by the ends of their names.
+
+The archived network of 0.4.0 also uses each feature of protocol version 2, once in the tables and once only in the logs. A second archive has an object store's
+contents, from which the test recovers the network without any disk.

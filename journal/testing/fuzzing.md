@@ -67,6 +67,20 @@ Not covered:
   operations (peak 67 MB), and a 47 MiB witness of empty retirement proofs (peak 802 MB, including the
   target's second encoding). The decoder now refuses more than 1,024 of them.
 
+## The targets of 0.4.0
+
+On `a53b9efc`, each for 150 s, two at a time on three shared cores with AVX2, AVX-512 and IFMA. The first two targets compare every supported backend with a library.
+
+| Target | Executions | Edges | Target | Executions | Edges |
+|---|---|---|---|---|---|
+| `signatures` | 52,664 | 1,540 | `row-entry` | 2,926,063 | 3,002 |
+| `hashes` | 169,807 | 497 | `raft-log`, with its envelopes | 3,158,531 | 1,751 |
+| `packed-operations` | 2,028,303 | 763 | `log-archive` | 4,171,200 | 2,846 |
+| `packed-results` | 3,704,307 | 1,720 | `api-keys` | 1,940,715 | 690 |
+
+None failed. `node-messages` stopped at a reply of 172 bytes that took 1.32 MiB: a truncated string inside nested lists, each of which reserves its bounded capacity first.
+That is a constant, so the target's constant is now 2 MiB. `signatures` is slow, and reached inputs of only 589 bytes. The later decoders of refunds and wallet keys have had only the seeded mutations.
+
 ## Differential test
 
 The Python checker and the Rust code agree on about 9,300 verdicts a run, of which about 2,150 are valid:

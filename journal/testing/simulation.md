@@ -197,12 +197,18 @@ At `e35e78a`.
 | 500261 | A product bug, [H120](../bugs/H120-marker-outlasts-catch-up.md) | None. The seed still fails. |
 | 500332 | The check. While an expiry is undecided, each retry makes the chain seal an epoch, here nine a second. Followers apply every 500 ms, so no poll found three equal header hashes. All three were advancing. | During that wait, each replica must reach the latest certified height, and have the certified header at its own height. The comparison at the end of the run is unchanged. |
 
+## Lies about returns
+
+With `--returns`, a chain's credential and key also run on the operator's machine. That liar alters a certified epoch in one of eight ways, and executes it on a replay of the chain, so a
+missing rule cannot hide behind a missing map node. No checker may attest the seven invalid ones. The eighth is a valid epoch with an exit's other outcome, which the aggregator must refuse.
+A lie at the next height is left to the benchmark's rogue members: if it won, the honest replicas would halt. In some seeds a wallet also sends 5,000 returnable exits to a blocked one.
+
 ## Not covered
 
 - The SDKs, streams, and TLS on the public port.
 - `lsm-tree`, which needs real files. The simulated store uses `SingleFileTables`.
 - Races between threads: blocking work runs at once, between two polls.
 - An operator's command that is killed between two of its file writes. It is killed only while it waits.
-- Lying nodes, claim policies, admitted chains, and a failed `fsync`.
+- Other lies, claim policies, admitted chains, and a failed `fsync`.
 - Replicas are compared by header hash, and the aggregator's by applied index. A follower's wallet
   ledger is checked only once it leads.

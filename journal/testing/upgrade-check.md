@@ -110,3 +110,49 @@ and ran on 4 cores of a busy machine. 0.1.0's TypeScript SDK sent 2,875 operatio
 
 A first attempt ended before the upgrade, because the script exported 200 epochs of a chain that had only 113.
 Not covered in this check: an object store, a controller, a recovery of the whole network, TLS and 0.1.0's Rust SDK other than through its command line.
+
+## Upgrades to 0.4.0
+
+These checks are system tests now, so that each release can repeat them:
+
+```sh
+scripts/build-earlier-releases
+scripts/test-system upgrades
+```
+
+`upgrade_under_load.py` follows the changelog's steps on three loopback hosts, while eight threads send operations. The runs below used release builds of both sides, on three cores of
+a busy machine, once each.
+
+| From | Variants |
+|---|---|
+| 0.1.0 | Plain; killed hosts, kills in the first start and flush, and `upgrade-chains`; through 0.2.0 and 0.3.0 |
+| 0.2.0 | Plain; rotated keys, those kills and `upgrade-chains`; an object store and `deploy apply` |
+| 0.3.0 | Plain; a host that dies during the stop; one that returns late with the old executable; rotated keys, the kills and `upgrade-chains`; the last two with an object store |
+
+In each, every receipt was the same when its operation was sent again, and the balances equalled those computed from the operations. Each chain's export had the same bytes, with the old
+and the new command. An old proof was claimed, a finished payout paid nothing, and a killed one of 30,000 rows paid the rest. The old backup then recovered the network.
+
+A wrong guess: that the killed payout starts again right after that recovery. On an upgraded chain it waits for 6 minutes, as documented, so those variants expect exit code 4 and no debit.
+
+### Clients of 0.3.0 after `upgrade-chains`
+
+A new process of 0.3.0 fails at the registry, which shows nothing about a client that was already connected. So `released_clients_after_activation.py` keeps the TypeScript SDK
+connected, and gives the command line the earlier registry through a proxy. Each answer is compared with the current client's. The network has references, returns,
+each type of wallet key, a sweep and a refund.
+
+| Call | Result |
+|---|---|
+| One that verifies a certificate, such as a payment, a settled status or a stream | A retriable error, because the certificate names a registry version that the client cannot decode. The payment can execute. |
+| A balance or a history | The current client's answer |
+| The status of a returned or refunded exit, or the claim of a returned one | `TRANSFER_RETURNED`, which the Rust SDK wraps in `INVALID_ARGUMENT` |
+| A payout that the current client has paid, under its name or another | A retriable error, and nothing is paid |
+
+All 45 system tests that need a released executable had their expected result on a release build of `a652addf`: 43 held, and H13 and R24 showed their known symptoms.
+
+### Findings
+
+- `cargo run --release -- demo`, the README's first command, failed, because a second executable had made the package's default ambiguous.
+- `earlier_payout_reported_unpaid.py` could not run, because 0.2.0 cannot read a new network of protocol version 2. It now creates one of version 1.
+- The current command line on nodes of 0.3.0 got only errors or right answers, in seven commands that were tried once.
+
+Not covered: systemd, separate machines, TLS, and a real S3 store beside a released executable.

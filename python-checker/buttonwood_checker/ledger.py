@@ -13,6 +13,9 @@ from .merkle_map import KeyKind, MerkleMap, build_key
 from .witness_types import TokenOperation
 
 GUARD_TAG = 0xFF
+# By the variant of a `WalletKey`: Ed25519, P256 and Ethereum. The next is Threshold.
+KEY_BYTES = (32, 33, 20)
+MAX_HOLDERS = 16
 MAX_RECORD_CHANGES = 4
 MAX_RECORD_VALUE_BYTES = 128
 
@@ -83,8 +86,11 @@ class ChainGenesis:
 
 def skip_signed_operation(reader: Reader) -> None:
     """Consume one `SignedOperation`, checking its encoding only."""
-    reader.read_variant("WalletKey", 1)
-    reader.read_public_key()
+    is_threshold_key = reader.skip_tag(len(KEY_BYTES))
+    if is_threshold_key:
+        _skip_threshold_key(reader)
+    else:
+        _read_holder_key(reader)
     reader.read_bytes(4 + 16 + 8)  # chain, transfer_id, valid_until_ms
     if reader.skip_tag(GUARD_TAG):
         reader.read_bytes(16 + 16)  # key, run_id
@@ -110,6 +116,30 @@ def skip_signed_operation(reader: Reader) -> None:
             reader.read_variant("WalletState", 3)
         case _:  # RequireOpenWallets
             reader.read_bool()
+    if not is_threshold_key:
+        reader.read_signature()
+    elif len(reader.read_list(_skip_holder_signature)) > MAX_HOLDERS:
+        raise VerificationError(f"an operation has over {MAX_HOLDERS} signatures")
+
+
+def _read_holder_key(reader: Reader) -> tuple[int, bytes]:
+    variant = reader.read_variant("WalletKey", len(KEY_BYTES))
+    return variant, reader.read_bytes(KEY_BYTES[variant])
+
+
+def _skip_threshold_key(reader: Reader) -> None:
+    threshold = reader.read_uint(8)
+    reader.read_bytes(16)  # salt
+    holders = reader.read_list(_read_holder_key)
+    if not 1 <= threshold <= len(set(holders)) == len(holders) <= MAX_HOLDERS:
+        raise VerificationError(
+            f"a threshold key needs {threshold} of {len(holders)} holders; expected at least 1 "
+            f"of at most {MAX_HOLDERS} distinct ones"
+        )
+
+
+def _skip_holder_signature(reader: Reader) -> None:
+    reader.read_uint(8)  # index
     reader.read_signature()
 
 

@@ -36,6 +36,14 @@ class _Chain:
     # Both by ascending registry version.
     limit_changes: list[tuple[int, types.SetOutflowLimit]] = field(default_factory=list)
     authorities: list[tuple[int, bytes]] = field(default_factory=list)
+    # Since it was last active. The second closes it.
+    pause_count: int = 0
+    is_draining: bool = False
+    retirement_version: int | None = None
+
+    @property
+    def is_closed(self) -> bool:
+        return self.pause_count > 1
 
 
 def _check_public_key(key: bytes) -> None:
@@ -105,6 +113,12 @@ class Registry:
         if self._upgrade_versions.get(chain, version + 1) > version:
             raise VerificationError(f"registry version {version} does not upgrade chain {chain}")
 
+    def check_chain_retired(self, chain: int, version: int) -> None:
+        self.check_chain_listed(chain, version)
+        retirement_version = self._chains[chain].retirement_version
+        if retirement_version is None or retirement_version > version:
+            raise VerificationError(f"registry version {version} does not retire chain {chain}")
+
     def list_outflow_limits(self, chain: int, version: int) -> dict[TokenId, types.OutflowLimit]:
         changes = self._chains[chain].limit_changes
         limits = {change.token: change.limit for at, change in changes if at <= version}
@@ -152,8 +166,9 @@ class Registry:
                 self._add_chain(quota, _Chain(key, first_header, entry.version, has_replicas))
                 if has_replicas and self._is_genesis_upgraded:
                     self._upgrade_versions[first_header.chain] = entry.version
-            case types.SetChainActive(chain, _):
-                self.check_chain_listed(chain, self.version)
+            case types.SetChainActive(chain, is_active):
+                record = self._get_unretired_chain(chain)
+                record.pause_count = 0 if is_active else record.pause_count + 1
             case types.SetChainQuota(chain, quota):
                 self.check_chain_listed(chain, self.version)
                 _check_quota(quota)
@@ -189,8 +204,41 @@ class Registry:
                 self._set_outflow_limit(entry.change, entry.version)
             case types.ReplaceTokenAuthority():
                 self._replace_authority(entry.change, entry.version)
+            case types.SetChainDraining():
+                self._set_draining(entry.change)
+            case types.RetireChain(chain):
+                self._retire_chain(chain, entry.version)
             case _:
                 assert_never(entry.change)
+
+    def _get_unretired_chain(self, chain: int) -> _Chain:
+        self.check_chain_listed(chain, self.version)
+        if self._chains[chain].retirement_version is not None:
+            raise VerificationError(f"chain {chain} is retired")
+        return self._chains[chain]
+
+    def _check_any_chain_upgraded(self) -> None:
+        if self.protocol_version < 2:
+            raise VerificationError("the change needs protocol version 2, which no chain has")
+
+    def _set_draining(self, change: types.SetChainDraining) -> None:
+        self._check_any_chain_upgraded()
+        record = self._get_unretired_chain(change.chain)
+        if change.successor is not None:
+            successor = self._get_unretired_chain(change.successor)
+            is_open = not successor.is_closed and not successor.is_draining
+            if not change.is_draining or successor is record or not is_open:
+                raise VerificationError(f"chain {change.successor} cannot be the successor")
+            self.check_chain_upgraded(change.chain, self.version)
+            self.check_chain_upgraded(change.successor, self.version)
+        record.is_draining = change.is_draining
+
+    def _retire_chain(self, chain: int, version: int) -> None:
+        self._check_any_chain_upgraded()
+        record = self._get_unretired_chain(chain)
+        if not record.is_closed:
+            raise VerificationError(f"chain {chain} is not closed")
+        record.retirement_version = version
 
     def _upgrade_chains(self, chains: tuple[int, ...], version: int) -> None:
         if not chains or any(left >= right for left, right in pairwise(chains)):

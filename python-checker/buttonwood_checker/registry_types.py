@@ -181,6 +181,18 @@ class ReplaceTokenAuthority:
     chain_signature: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class SetChainDraining:
+    chain: int
+    successor: int | None
+    is_draining: bool
+
+
+@dataclass(frozen=True, slots=True)
+class RetireChain:
+    chain: int
+
+
 RegistryChange = (
     AdmitChain
     | SetChainActive
@@ -197,11 +209,13 @@ RegistryChange = (
     | UpgradeChains
     | SetOutflowLimit
     | ReplaceTokenAuthority
+    | SetChainDraining
+    | RetireChain
 )
 
 
 def _decode_change(reader: Reader) -> RegistryChange:
-    match reader.read_variant("RegistryChange", 15):
+    match reader.read_variant("RegistryChange", 17):
         case 0:
             key, quota = reader.read_public_key(), Quota.decode(reader)
             return AdmitChain(key, quota, reader.read_hash(), reader.read_bool())
@@ -232,9 +246,14 @@ def _decode_change(reader: Reader) -> RegistryChange:
         case 13:
             chain, token = reader.read_uint(32), TokenId.decode(reader)
             return SetOutflowLimit(chain, token, reader.read_option(OutflowLimit.decode))
-        case _:
+        case 14:
             chain, authority = reader.read_uint(32), reader.read_address()
             return ReplaceTokenAuthority(chain, authority, reader.read_signature())
+        case 15:
+            chain, successor = reader.read_uint(32), reader.read_option(lambda it: it.read_uint(32))
+            return SetChainDraining(chain, successor, reader.read_bool())
+        case _:
+            return RetireChain(reader.read_uint(32))
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from .errors import VerificationError
-from .exits import EXPIRED_REASON, encode_exit
+from .exits import EXPIRED_REASON, REFUND_REASON, encode_exit
 from .hashing import Tag, hash_leaf
 from .witness_types import EpochInput, Withdrawal
 
@@ -18,6 +18,8 @@ def check_returns(epoch_input: EpochInput) -> None:
         payment = claims[item.claim_index][1].payment
         if not payment.is_returnable:
             raise VerificationError(f"returned claim {item.claim_index} is not returnable")
+        if item.reason == REFUND_REASON:
+            raise VerificationError(f"returned claim {item.claim_index} has the reason of a refund")
         if item.reason == EXPIRED_REASON and not payment.is_expired_at(epoch_input.timestamp_ms):
             raise VerificationError(f"returned claim {item.claim_index} has not expired")
     for credit in epoch_input.list_credits():

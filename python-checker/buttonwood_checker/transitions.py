@@ -11,7 +11,8 @@ from .returns import list_derived_exits
 from .witness_types import EpochInput, SourceClaims, TokenOperation
 
 
-def nullify_claims(nullifiers: MerkleMap, claims: SourceClaims) -> None:
+def list_runs(claims: SourceClaims) -> list[tuple[int, int]]:
+    """List the first and the last position of each longest run of adjoining ranges."""
     runs: list[tuple[int, int]] = []
     for credit in claims.exits:
         if not credit.range_start <= credit.position < U64_MAX:
@@ -22,12 +23,16 @@ def nullify_claims(nullifiers: MerkleMap, claims: SourceClaims) -> None:
             runs[-1] = (runs[-1][0], credit.position)
         else:
             runs.append((credit.range_start, credit.position))
-    for first, last in runs:
+    return runs
+
+
+def nullify_claims(nullifiers: MerkleMap, claims: SourceClaims) -> None:
+    for first, last in list_runs(claims):
         nullify_range(nullifiers, claims.source.chain, first, last)
 
 
-def nullify_range(nullifiers: MerkleMap, source: int, first: int, last: int) -> None:
-    """Remove the positions `first` to `last`, inclusive, from the gaps of `source`."""
+def find_gap(nullifiers: MerkleMap, source: int, first: int, last: int) -> tuple[int, int]:
+    """Return the start and the end of the gap of `source` that holds `first` to `last`."""
     base_key = build_key(KeyKind.NULLIFIER_GAP, source, 0)
     start, end = nullifiers.get_value(base_key + U64_MAX) or 0, U64_MAX
     if last < start <= U64_MAX:
@@ -39,6 +44,13 @@ def nullify_range(nullifiers: MerkleMap, source: int, first: int, last: int) -> 
         raise VerificationError(
             f"positions {first} to {last} of chain {source} overlap a claimed range"
         )
+    return start, end
+
+
+def nullify_range(nullifiers: MerkleMap, source: int, first: int, last: int) -> None:
+    """Remove the positions `first` to `last`, inclusive, from the gaps of `source`."""
+    base_key = build_key(KeyKind.NULLIFIER_GAP, source, 0)
+    start, end = find_gap(nullifiers, source, first, last)
     if last + 1 < end or end == U64_MAX:
         nullifiers.put_value(base_key + end, last + 1)
     else:

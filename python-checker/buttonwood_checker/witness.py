@@ -9,6 +9,7 @@ from .hashing import Tag, hash_leaf
 from .headers import EpochHeader
 from .merkle_log import Frontier, compute_log_root
 from .merkle_map import MerkleMap, PrunedNode
+from .refunds import apply_refund
 from .registry import Registry
 from .returns import check_returns, replace_returned_leaves
 from .transitions import (
@@ -24,6 +25,7 @@ MAX_WITNESS_BYTES = 48 * 2**20
 MAX_WITHDRAWALS = 262_144
 MAX_CREDITS = 65_536
 MAX_CHECKPOINT_CLAIMS = 1_024
+MAX_REFUNDS = 64
 MAX_TOKEN_OPERATIONS = 1_024
 MAX_UNSTORED_EPOCHS = 64
 
@@ -42,7 +44,10 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
             if not withdrawal.payment.is_plain:
                 for chain in (previous.chain, withdrawal.destination):
                     registry.check_chain_upgraded(chain, epoch_input.registry_version)
+        if epoch_input.extension.refunds:
+            registry.check_chain_upgraded(previous.chain, epoch_input.registry_version)
         _check_extension(registry, witness)
+
     with prefix_errors("step 3 (previous state)"):
         frontier = Frontier(previous.height, state.frontier)
         _check_root("frontier", frontier.compute_root(), previous.exit_root)
@@ -54,6 +59,8 @@ def verify_witness(registry: Registry, witness: Witness) -> EpochHeader:
     with prefix_errors("step 5 (nullifiers)"):
         for source_claims in epoch_input.list_source_claims():
             nullify_claims(nullifiers, source_claims)
+        for refund in epoch_input.extension.refunds:
+            apply_refund(registry, nullifiers, previous.chain, refund)
         check_returns(epoch_input)
         replace_returned_leaves(claim_hashes, previous.chain, epoch_input)
     with prefix_errors("step 6 (exits)"):
@@ -99,14 +106,21 @@ def _check_form(witness: Witness) -> None:
     payments += [claim.payment for _, claim in epoch_input.list_claims()]
     has_flags = not all(payment.is_plain for payment in payments)
     exit_count = len(epoch_input.withdrawals) + len(epoch_input.extension.returns)
+    claim_count = len(epoch_input.list_claims()) + len(epoch_input.list_refund_credits())
+    refund_count = len(epoch_input.extension.refunds)
     expected_version = 2 if has_flags or epoch_input.extension != EpochExtension() else 1
     if witness.version != expected_version:
         raise VerificationError(f"version is {witness.version}, expected {expected_version}")
     for name, count, limit in (
         ("encoded length", witness.encoded_length, MAX_WITNESS_BYTES),
         ("withdrawal count", exit_count, MAX_WITHDRAWALS),
-        ("credit count", len(epoch_input.list_claims()), MAX_CREDITS),
-        ("CheckpointClaims count", len(epoch_input.claims), MAX_CHECKPOINT_CLAIMS),
+        ("credit count", claim_count, MAX_CREDITS),
+        ("refund count", refund_count, MAX_REFUNDS),
+        (
+            "CheckpointClaims count",
+            len(epoch_input.claims) + 2 * refund_count,
+            MAX_CHECKPOINT_CLAIMS,
+        ),
         ("token operation count", len(epoch_input.token_operations), MAX_TOKEN_OPERATIONS),
     ):
         if count > limit:

@@ -1,11 +1,11 @@
 """Decoding of witnesses."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 from .borsh import Reader
 from .checkpoints import SignedCheckpoint
-from .exits import Payment, TokenId, read_return_reason
+from .exits import REFUND_REASON, Payment, TokenId, read_return_reason
 from .headers import EpochHeader, ExitSummary
 from .merkle_map import PrunedNode, decode_pruned_node
 from .registry_types import OutflowLimit
@@ -114,10 +114,35 @@ class ClaimReturn:
 
 
 @dataclass(frozen=True, slots=True)
+class Refund:
+    """The fields of its `FinalState`, and then its exits."""
+
+    checkpoint: SignedCheckpoint
+    header: EpochHeader
+    network_proof: tuple[bytes, ...]
+    nullifiers: tuple[PrunedNode, ...]
+    exits: CheckpointClaims
+
+    @classmethod
+    def decode(cls, reader: Reader) -> Self:
+        return cls(
+            checkpoint=SignedCheckpoint.decode(reader),
+            header=EpochHeader.decode(reader),
+            network_proof=reader.read_hashes(),
+            nullifiers=reader.read_list(decode_pruned_node),
+            exits=CheckpointClaims.decode(reader),
+        )
+
+    def list_exits(self) -> list[ClaimedExit]:
+        return [item for source in self.exits.sources for item in source.exits]
+
+
+@dataclass(frozen=True, slots=True)
 class EpochExtension:
     outflow_limits: tuple[tuple[TokenId, OutflowLimit], ...] = ()
     new_authority: bytes | None = None
     returns: tuple[ClaimReturn, ...] = ()
+    refunds: tuple[Refund, ...] = ()
 
     @classmethod
     def decode(cls, reader: Reader) -> Self:
@@ -127,6 +152,7 @@ class EpochExtension:
             ),
             new_authority=reader.read_option(Reader.read_address),
             returns=reader.read_list(ClaimReturn.decode),
+            refunds=reader.read_list(Refund.decode),
         )
 
 
@@ -162,11 +188,19 @@ class EpochInput:
         sources = self.list_source_claims()
         return [(item.source.chain, claim) for item in sources for claim in item.exits]
 
+    def list_refund_credits(self) -> list[ClaimedExit]:
+        exits = [item for refund in self.extension.refunds for item in refund.list_exits()]
+        return [
+            replace(item, payment=item.payment.derive_return(item.position, REFUND_REASON))
+            for item in exits
+        ]
+
     def list_credits(self) -> list[ClaimedExit]:
-        """List the claimed exits that are not returned."""
+        """List the claimed exits that are not returned, and the credits of the refunds."""
         returned = {item.claim_index for item in self.extension.returns}
         claims = enumerate(self.list_claims())
-        return [claim for index, (_, claim) in claims if index not in returned]
+        credited = [claim for index, (_, claim) in claims if index not in returned]
+        return credited + self.list_refund_credits()
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,4 +1,4 @@
-"""A client of release 0.2.0 that follows a wallet omits certified deposits after a recovery.
+"""A client of release 0.2.0 that follows a wallet must not omit certified deposits after a recovery.
 
 Its 8-byte page token names a height and an index, at which the new history has an entry of that wallet too.
 The control restarts the network without a recovery.

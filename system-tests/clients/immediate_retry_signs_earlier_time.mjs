@@ -1,5 +1,5 @@
 // SDK-5: a client signs a given id from a checkpoint that it read up to 1 s ago. So a retry within a
-// second of another client's signing can have an earlier time, and its final error does not cover that one.
+// second of another client's signing can have an earlier time, and its final error must still cover that one.
 // The first signing is held back until after that error. In the control the retry follows it by over 1 s.
 // With --renewal it is submitted with `submitWithRenewal`.
 

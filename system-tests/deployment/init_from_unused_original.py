@@ -12,7 +12,7 @@ from harness.deployment import INITIAL_BALANCE, Deployment
 from harness.hosts import HOSTS
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def test_initialization(network: Deployment) -> Verdict:
@@ -29,7 +29,7 @@ def test_initialization(network: Deployment) -> Verdict:
 
     network.run_checked = run_and_copy
     if is_previous:
-        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+        network.binary = get_released_binary("0.2.0")
     network.create()
     network.send_transfers(0, 1, 1)
     network.binary = get_binary()

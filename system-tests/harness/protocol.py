@@ -2,8 +2,10 @@
 
 import hashlib
 import struct
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from enum import IntEnum
 from functools import cache, cached_property, reduce
 from operator import xor
 from typing import Any, NamedTuple
@@ -14,6 +16,8 @@ AUTOMATIC = "CLAIM_MODE_AUTOMATIC"
 MANUAL = "CLAIM_MODE_MANUAL"
 LOCAL = ""  # the claim mode of a transfer within a chain
 CLAIM_MODES = (AUTOMATIC, MANUAL)
+MANUAL_FLAG, DEADLINE_FLAG, REFERENCE_FLAG, RETURNABLE_FLAG, RETURN_FLAG = (1 << bit for bit in range(5))
+GUARD_MARKER = 0xFF
 
 TAG_EXIT = 0x10
 TAG_EPOCH_EXITS = 0x11
@@ -30,6 +34,9 @@ TAG_LEDGER_OPERATION = 0x21
 TAG_AUTHORIZATION = 0x22
 TAG_LEDGER_AUTHORIZATIONS = 0x23
 TAG_POLICY_UPDATE = 0x27
+TAG_RETURNED_CLAIM = 0x28
+TAG_EXTENDED_AUTHORIZATION = 0x2B
+TAG_ANSWER = 0x2D
 
 TransferKey = tuple[int, str, str]  # chain, sender, transfer id
 ExitKey = tuple[int, int]  # source, position
@@ -75,8 +82,15 @@ def encode_address(text: str) -> bytes:
     return number.to_bytes(20, "big")
 
 
-def derive_address(public_key: bytes) -> str:
-    return format_address(hash_tagged(TAG_ADDRESS, b"\0" + public_key)[:20])
+class KeyType(IntEnum):
+    ED25519 = 0
+    P256 = 1
+    ETHEREUM = 2
+    THRESHOLD = 3
+
+
+def derive_address(public_key: bytes, key_type: KeyType = KeyType.ED25519) -> str:
+    return format_address(hash_tagged(TAG_ADDRESS, bytes([key_type]) + public_key)[:20])
 
 
 @cache
@@ -88,6 +102,26 @@ def encode_u128(value: int) -> bytes:
     return value.to_bytes(16, "little")
 
 
+def encode_bytes(data: bytes) -> bytes:
+    return struct.pack("<I", len(data)) + data
+
+
+class ReturnReason(IntEnum):
+    UNACCEPTED_TOKEN = 1
+    BELOW_MINIMUM = 2
+    BLOCKED_RECIPIENT = 3
+    UNOPENED_RECIPIENT = 4
+    EXPIRED = 5
+    BLOCKED_SOURCE = 6
+    RETIRED_DESTINATION = 7
+
+
+class WalletState(IntEnum):
+    UNOPENED = 0
+    OPEN = 1
+    BLOCKED = 2
+
+
 class Output(NamedTuple):
     """A withdrawal's output, or with the claim_mode LOCAL a local transfer."""
 
@@ -96,9 +130,29 @@ class Output(NamedTuple):
     token: str
     amount: int
     claim_mode: str = AUTOMATIC
+    reference: str = ""
+    is_returnable: bool = False
+    lifetime_seconds: int = 0  # An exit has `deadline_ms` instead.
 
     def encode_payee(self) -> bytes:
         return encode_address(self.recipient) + encode_token(self.token) + encode_u128(self.amount)
+
+    def encode_reference(self) -> bytes:
+        return bytes([len(self.reference.encode())]) + self.reference.encode() if self.reference else b""
+
+    def compute_flags(self) -> int:
+        flags = CLAIM_MODES.index(self.claim_mode) | RETURNABLE_FLAG * self.is_returnable
+        return flags | DEADLINE_FLAG * bool(self.lifetime_seconds) | REFERENCE_FLAG * bool(self.reference)
+
+    def encode(self) -> bytes:
+        lifetime = struct.pack("<I", self.lifetime_seconds) if self.lifetime_seconds else b""
+        terms = bytes([self.compute_flags()]) + lifetime + self.encode_reference()
+        return struct.pack("<I", self.destination) + self.encode_payee() + terms
+
+
+class Return(NamedTuple):
+    original_position: int
+    reason: ReturnReason
 
 
 class Exit(NamedTuple):
@@ -107,20 +161,80 @@ class Exit(NamedTuple):
     sender: str
     transfer_id: str
     output: Output
+    deadline_ms: int = 0
+    returns: Return | None = None  # only for a return
 
     @property
     def key(self) -> ExitKey:
         return self.source, self.position
 
-    def compute_leaf(self, range_start: int) -> bytes:
-        return hash_leaf(
-            TAG_EXIT,
+    def encode(self, range_start: int) -> bytes:
+        flags = self.output.compute_flags() | DEADLINE_FLAG * bool(self.deadline_ms) | RETURN_FLAG * bool(self.returns)
+        return (
             struct.pack("<IQQI", self.source, self.position, range_start, self.output.destination)
             + encode_address(self.sender)
             + self.output.encode_payee()
             + bytes.fromhex(self.transfer_id)
-            + bytes([CLAIM_MODES.index(self.output.claim_mode)]),
+            + bytes([flags])
+            + (struct.pack("<Q", self.deadline_ms) if self.deadline_ms else b"")
+            + self.output.encode_reference()
+            + (struct.pack("<QB", *self.returns) if self.returns else b"")
         )
+
+    def derive_return(self, reason: ReturnReason) -> "Exit":
+        """Returns the exit that pays this one back, with this one's position. A refund's stays on its chain."""
+        output = self.output
+        source = self.source if reason == ReturnReason.RETIRED_DESTINATION else output.destination
+        repayment = Output(self.source, self.sender, output.token, output.amount, AUTOMATIC, output.reference)
+        returns = Return(self.position, reason)
+        return Exit(source, self.position, format_address(bytes(20)), self.transfer_id, repayment, returns=returns)
+
+    def compute_leaf(self, range_start: int, return_reason: ReturnReason | None = None) -> bytes:
+        """With `return_reason`, returns the leaf of a returned claim or of a refund."""
+        if return_reason == ReturnReason.RETIRED_DESTINATION:
+            return self.derive_return(return_reason).compute_leaf(range_start)
+        if return_reason:
+            return hash_leaf(TAG_RETURNED_CLAIM, self.encode(range_start) + bytes([return_reason]))
+        return hash_leaf(TAG_EXIT, self.encode(range_start))
+
+
+class Record(NamedTuple):
+    run_id: bytes
+    value: bytes
+
+    def encode(self) -> bytes:
+        return self.run_id + encode_bytes(self.value)
+
+
+class SetRecord(NamedTuple):
+    """The action SetRecords, with one change."""
+
+    held_token: str
+    key: bytes
+    expected: Record | None
+    record: Record
+
+    def encode(self) -> bytes:
+        expected = b"\1" + self.expected.encode() if self.expected else b"\0"
+        return b"\4" + encode_token(self.held_token) + struct.pack("<I", 1) + self.key + expected + self.record.encode()
+
+
+class SetWallet(NamedTuple):
+    wallet: str
+    state: WalletState
+
+    def encode(self) -> bytes:
+        return b"\6" + encode_address(self.wallet) + bytes([self.state])
+
+
+class RequireOpenWallets(NamedTuple):
+    is_required: bool
+
+    def encode(self) -> bytes:
+        return bytes([7, self.is_required])
+
+
+Setting = SetRecord | SetWallet | RequireOpenWallets
 
 
 @dataclass(frozen=True)
@@ -133,10 +247,13 @@ class Operation:
     signature: bytes = b""
     is_issue: bool = False  # creates or mints the token of its only output
     supply_cap: int | None = None  # only for a creation
+    setting: Setting | None = None  # the action of an operation without outputs
+    guard: bytes = b""  # a record's key and run_id
+    key_type: KeyType = KeyType.ED25519
 
     @cached_property
     def sender(self) -> str:
-        return derive_address(self.public_key)
+        return derive_address(self.public_key, self.key_type)
 
     @property
     def key(self) -> TransferKey:
@@ -144,44 +261,54 @@ class Operation:
 
     @property
     def is_local(self) -> bool:
-        return not self.outputs[0].claim_mode
+        return not self.outputs or not self.outputs[0].claim_mode
 
     @cached_property
     def content_hash(self) -> bytes:
         return hash_tagged(TAG_OPERATION, self._encode_identity() + self._encode_action())
 
+    def build_authorization(self, network_id: bytes) -> bytes:
+        """Returns the statement that the wallet signs."""
+        signed_bytes = self.content_hash + struct.pack("<Q", self.valid_until_ms) + self.guard
+        return build_statement(TAG_AUTHORIZATION, network_id, hash_tagged(TAG_AUTHORIZATION, signed_bytes))
+
     def encode(self) -> bytes:
         """Returns the canonical SignedOperation."""
-        return self._encode_identity() + struct.pack("<Q", self.valid_until_ms) + self._encode_action() + self.signature
+        guard = bytes([GUARD_MARKER]) + self.guard if self.guard else b""
+        body = struct.pack("<Q", self.valid_until_ms) + guard + self._encode_action()
+        return self._encode_identity() + body + self.signature
 
     def sum_amounts(self, token: str) -> int:
         return sum(output.amount for output in self.outputs if output.token == token)
 
     def _encode_identity(self) -> bytes:
-        return b"\0" + self.public_key + struct.pack("<I", self.chain) + bytes.fromhex(self.transfer_id)
+        return (
+            bytes([self.key_type]) + self.public_key + struct.pack("<I", self.chain) + bytes.fromhex(self.transfer_id)
+        )
 
     def _encode_action(self) -> bytes:
+        if self.setting:
+            return self.setting.encode()
         if self.is_issue:
             output = self.outputs[0]
             fields = encode_token(output.token)[4:] + encode_u128(output.amount)
             variant = b"\1" + fields if self.supply_cap is None else b"\0" + fields + encode_u128(self.supply_cap)
             return b"\2" + encode_address(output.recipient) + variant
         if self.is_local:
-            return b"\1" + self.outputs[0].encode_payee()
-        return struct.pack("<BI", 0, len(self.outputs)) + b"".join(
-            struct.pack("<I", output.destination)
-            + output.encode_payee()
-            + bytes([CLAIM_MODES.index(output.claim_mode)])
-            for output in self.outputs
-        )
+            output = self.outputs[0]
+            return (b"\3" if output.reference else b"\1") + output.encode_payee() + output.encode_reference()
+        return struct.pack("<BI", 0, len(self.outputs)) + b"".join(output.encode() for output in self.outputs)
 
 
-class Wallet:
-    def __init__(self, seed: bytes) -> None:
-        self.seed = seed
-        self._key = SigningKey(seed)
-        self.public_key = bytes(self._key.verify_key)
-        self.address = derive_address(self.public_key)
+class Signer(ABC):
+    def __init__(self, key_type: KeyType, public_key: bytes) -> None:
+        self.key_type = key_type
+        self.public_key = public_key
+        self.address = derive_address(public_key, key_type)
+
+    @abstractmethod
+    def compute_signature(self, network_id: bytes, operation: Operation) -> bytes:
+        """`operation` may be that of a threshold wallet of which this is a holder."""
 
     def sign_operation(
         self,
@@ -190,12 +317,22 @@ class Wallet:
         transfer_id: str,
         valid_until_ms: int,
         outputs: tuple[Output, ...],
-        **issue_fields: Any,
+        **other_fields: Any,
     ) -> Operation:
-        operation = Operation(self.public_key, chain, transfer_id, valid_until_ms, outputs, **issue_fields)
-        digest = hash_tagged(TAG_AUTHORIZATION, operation.content_hash + struct.pack("<Q", valid_until_ms))
-        statement = build_statement(TAG_AUTHORIZATION, network_id, digest)
-        return replace(operation, signature=self._key.sign(statement).signature)
+        operation = Operation(
+            self.public_key, chain, transfer_id, valid_until_ms, outputs, key_type=self.key_type, **other_fields
+        )
+        return replace(operation, signature=self.compute_signature(network_id, operation))
+
+
+class Wallet(Signer):
+    def __init__(self, seed: bytes) -> None:
+        self.seed = seed
+        self._key = SigningKey(seed)
+        super().__init__(KeyType.ED25519, bytes(self._key.verify_key))
+
+    def compute_signature(self, network_id: bytes, operation: Operation) -> bytes:
+        return self._key.sign(operation.build_authorization(network_id)).signature
 
     def sign_policy(self, network_id: bytes, chain: int, versioned_policy: bytes) -> bytes:
         """Returns an encoded PolicyUpdate."""

@@ -31,9 +31,21 @@ class CommandResult(_ExitCodeAndReport):
         return f"exit code {self.exit_code}{suffix}"
 
 
-def get_binary(variable: str = "BUTTONWOOD_BINARY_DIRECTORY") -> str:
-    """Returns the `buttonwood` executable in the directory that the environment variable names."""
-    return str(Path(os.environ[variable]).resolve() / "buttonwood")
+def get_binary() -> str:
+    """Returns the `buttonwood` executable under test."""
+    return str(Path(os.environ["BUTTONWOOD_BINARY_DIRECTORY"]).resolve() / "buttonwood")
+
+
+def get_release_directory(version: str) -> Path:
+    """Returns the directory with that release's executable, and its tree in `source`."""
+    directory = Path(os.environ["BUTTONWOOD_RELEASES_DIRECTORY"]).resolve() / version
+    if not (directory / "buttonwood").exists():
+        raise HarnessError(f"{directory} has no executable; run scripts/build-earlier-releases")
+    return directory
+
+
+def get_released_binary(version: str) -> str:
+    return str(get_release_directory(version) / "buttonwood")
 
 
 def describe_error(report: Json) -> str:

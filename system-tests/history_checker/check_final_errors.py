@@ -1,20 +1,18 @@
 """Checks of final errors (P7), and of the results of batches and streams."""
 
-import struct
 from collections import defaultdict
 
-from harness import protocol
-from harness.protocol import Operation
+from harness.protocol import KeyType, WalletState
 from history_checker.check_writes import (
     RECORDED_CODES,
     REJECTION_CODES,
     Attempt,
-    decode_operation,
     expand_results,
     list_attempts,
 )
-from history_checker.ledger import verify_signature
+from history_checker.decoding import decode_operation
 from history_checker.observations import Observations
+from history_checker.wallet_rules import build_record_key, build_requirement_key, build_state_key, is_condition_true
 
 
 def may_be_closed(seen: Observations, chain: int, start: float, end: float) -> bool:
@@ -38,18 +36,28 @@ def may_lack_balance(seen: Observations, attempt: Attempt, end: float, sender_at
     )
 
 
-def has_valid_signature(seen: Observations, operation: Operation) -> bool:
-    signed_bytes = operation.content_hash + struct.pack("<Q", operation.valid_until_ms)
-    digest = protocol.hash_tagged(protocol.TAG_AUTHORIZATION, signed_bytes)
-    statement = protocol.build_statement(protocol.TAG_AUTHORIZATION, seen.ledger.network_id, digest)
-    return verify_signature(operation.public_key, statement, operation.signature)
-
-
 def may_have_cause(seen: Observations, code: str, attempt: Attempt, end: float, sender_attempts: list[Attempt]) -> bool:
     """Whether the cause of `code` may have held between the attempt's start and `end`."""
     ledger, operation, start = seen.ledger, attempt.operation, attempt.call.start
-    token = operation.outputs[0].token
+    chain, token = operation.chain, operation.outputs[0].token if operation.outputs else ""
+    recipients = [output.recipient for output in operation.outputs if operation.is_local]
+
+    def list_states(*wallets: str) -> set[object]:
+        keys = (build_state_key(chain, wallet) for wallet in wallets)
+        return {state for key in keys for state in seen.list_rule_values(key, start, end)}
+
     match code:
+        case "WALLET_BLOCKED":
+            return not operation.is_issue and WalletState.BLOCKED in list_states(operation.sender, *recipients)
+        case "WALLET_NOT_OPEN":
+            is_required = any(seen.list_rule_values(build_requirement_key(chain), start, end))
+            return is_required and not operation.is_issue and bool(list_states(*recipients) - {WalletState.OPEN})
+        case "PRECONDITION_FAILED":
+            records = seen.list_rule_values(build_record_key(operation), start, end)
+            return not all(is_condition_true(operation, record) for record in records)
+        case "OUTFLOW_LIMIT_EXCEEDED":
+            changes = ledger.registry.limit_changes.get((chain, token), [])
+            return any(limit and limit.capacity < operation.sum_amounts(token) for _, limit in changes)
         case "INSUFFICIENT_BALANCE":
             return may_lack_balance(seen, attempt, end, sender_attempts)
         case "INVALID_DESTINATION":
@@ -59,7 +67,7 @@ def may_have_cause(seen: Observations, code: str, attempt: Attempt, end: float, 
                 for chain in chains
             )
         case "PERMISSION_DENIED":
-            return operation.is_issue and operation.sender != ledger.token_authority
+            return (operation.is_issue or bool(operation.setting)) and operation.sender != ledger.token_authority
         case "TOKEN_EXISTS":
             return operation.supply_cap is not None and token in ledger.caps
         case "UNKNOWN_TOKEN":
@@ -71,7 +79,7 @@ def may_have_cause(seen: Observations, code: str, attempt: Attempt, end: float, 
         case "INVALID_AMOUNT":
             return any(not output.amount for output in operation.outputs) or operation.sum_amounts(token) >= 2**128
         case "INVALID_SIGNATURE":
-            return not has_valid_signature(seen, operation)
+            return operation in map(decode_operation, seen.history.forged_operations)
         case "EXPIRED":
             return operation.valid_until_ms / 1000 < seen.history.start_time + end + 2
     return True  # `check_outcome` covers TRANSFER_ID_CONFLICT.
@@ -89,14 +97,15 @@ def check_final_errors(seen: Observations) -> None:
         execution = seen.ledger.executions.get(operation.key)
         description = (call, "got", code, "for", operation, "but the ledger has", execution)
         seen.expect("final_error", execution is None or execution.operation != operation, *description)
-        if code in RECORDED_CODES:
-            is_later = execution is None or execution.operation.valid_until_ms > operation.valid_until_ms
+        is_recorded = code in RECORDED_CODES or code == "EXPIRED"
+        if is_recorded:
+            is_later = execution is None or execution.operation.valid_until_ms > attempt.refused_until_ms
             seen.expect("later_signing", is_later, *description)
         # The record of a signing that is at least as late gives its code to this one.
         origins = [
             other
-            for other in (by_key[operation.key] if code in RECORDED_CODES else [attempt])
-            if other.call.start <= call.end and other.operation.valid_until_ms >= operation.valid_until_ms
+            for other in (by_key[operation.key] if is_recorded else [attempt])
+            if other.call.start <= call.end and other.refused_until_ms >= operation.valid_until_ms
         ]
         is_justified = any(
             may_have_cause(seen, code, other, call.end, by_sender[operation.key[:2]]) for other in origins
@@ -106,6 +115,15 @@ def check_final_errors(seen: Observations) -> None:
         if code == "INVALID_DESTINATION" and all(output.destination in other_chains for output in operation.outputs):
             promise = "reopened_chain"
         seen.expect(promise, is_justified, call, "got", code, "without its cause, for", operation.outputs[:3])
+
+
+def check_wallet_keys(seen: Observations) -> None:
+    forged = set(map(decode_operation, seen.history.forged_operations))
+    for operation in (execution.operation for execution in seen.ledger.executions.values()):
+        if operation in forged or operation.key_type != KeyType.ED25519:
+            seen.expect("wallet_keys", operation not in forged, "a forgery has executed:", operation)
+    for attempt in (attempt for attempt in list_attempts(seen.history) if attempt.operation in forged):
+        seen.expect("wallet_keys", not attempt.receipt, attempt.call, "got a receipt for", attempt.operation)
 
 
 def check_sequences(seen: Observations) -> None:

@@ -19,6 +19,10 @@ def group_listings(seen: Observations, method: str) -> list[Listing]:
     return list(listings.values())
 
 
+def parse_entry(item: Json) -> HistoryEntry:
+    return HistoryEntry(int(item["height"]), item["kind"], parse_exit(item))
+
+
 def list_unanswered_chains(page: Json) -> list[int]:
     return [item["chain"] for item in page.get("unansweredChains", [])]
 
@@ -32,7 +36,7 @@ def check_streams(seen: Observations) -> None:
             epoch, is_expected = seen.ledger.get_epoch(chain, height), False
             if epoch:
                 header = epoch.certificate.header
-                expected: list[Exit | None] = [credit.exit for credit in epoch.credits]
+                expected: list[Exit | None] = [claim.exit for claim in epoch.claims if not claim.return_reason]
                 if call.method == "SubscribeExits":
                     positions = range(header.first_position, header.first_position + header.exit_count)
                     expected = [seen.ledger.exits.get((chain, position)) for position in positions]
@@ -50,20 +54,18 @@ def check_histories(seen: Observations) -> None:
         is_oldest_first = request["order"] == "ORDER_OLDEST_FIRST"
         model = seen.ledger.wallet_histories[request["chain"], request["wallet"]]
         model = [entry for entry in model if entry.kind in request.get("kinds", [entry.kind])]
-        offset = 0
+        if "reference" in request:
+            model = [entry for entry in model if entry.transfer.output.reference == request["reference"]]
+        promise, offset = "references" if "reference" in request else "history_paging", 0
         for call, page in listing:
             height = int((page if is_oldest_first else listing[0][1])["height"])
             expected = model[: bisect_right(model, height, key=lambda entry: entry.height)]
             expected = (expected if is_oldest_first else expected[::-1])[offset:]
-            entries = [
-                HistoryEntry(int(item["height"]), item["kind"], parse_exit(item)) for item in page.get("entries", [])
-            ]
+            entries = list(map(parse_entry, page.get("entries", [])))
             if "nextPageToken" in page:
                 expected = expected[: len(entries)]
             is_expected = entries == expected and len(entries) <= request.get("pageSize", 100)
-            if not seen.expect(
-                "history_paging", is_expected, call, "at offset", offset, entries, "instead of", expected
-            ):
+            if not seen.expect(promise, is_expected, call, "at offset", offset, entries, "instead of", expected):
                 break
             offset += len(entries)
 
@@ -94,9 +96,9 @@ def check_unclaimed_listings(seen: Observations) -> None:
             continue
         unanswered_chains = {chain for _, page in listing for chain in list_unanswered_chains(page)}
         for exit_ in wallet_exits:
+            is_unclaimed = exit_.output.claim_mode == MANUAL and seen.first_claim_times[exit_.key] > last_call.end
             if (
-                exit_.output.claim_mode == MANUAL
-                and seen.first_claim_times[exit_.key] > last_call.end
+                (is_unclaimed or ledger.is_repaid(exit_.key))
                 and seen.was_certified(exit_.source, ledger.exit_heights[exit_.key], first_call.start)
                 and unanswered_chains.isdisjoint([exit_.source, exit_.output.destination])
             ):

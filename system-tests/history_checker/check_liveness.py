@@ -32,7 +32,8 @@ def list_settlements(seen: Observations) -> list[Settlement]:
     settlements = []
     for key, start in submission_times.items():
         for exit_ in ledger.executions[key].exits:
-            if exit_.output.claim_mode == AUTOMATIC and exit_.key in ledger.credit_heights:
+            is_followed = seen.history.retired_chain not in (exit_.source, exit_.output.destination)
+            if is_followed and exit_.output.claim_mode == AUTOMATIC and exit_.key in ledger.credit_heights:
                 exit_time = heights.get_first_time(exit_.source, ledger.exit_heights[exit_.key])
                 credit_time = heights.get_first_time(exit_.output.destination, ledger.credit_heights[exit_.key])
                 settlements.append(Settlement(credit_time - start, start, exit_time, credit_time, exit_))

@@ -7,15 +7,15 @@ from collections import defaultdict
 from typing import Any
 
 from harness import protocol
-from harness.protocol import AUTOMATIC, Exit, Output, hash_leaf, hash_tagged
+from harness.protocol import AUTOMATIC, Exit, hash_leaf, hash_tagged
 from history_checker.check_listings import group_listings, list_unanswered_chains
-from history_checker.check_reads import CLAIM_COMMITTED, COMMITTED, collect_stages, parse_transfer_key
+from history_checker.check_reads import CLAIM_COMMITTED, COMMITTED, RETURNED, collect_stages, parse_transfer_key
 from history_checker.check_writes import check_certificate, check_operation_receipt
 from history_checker.decoding import Reader
 from history_checker.history import Call, Json
 from history_checker.ledger import parse_token
 from history_checker.merkle import fold_proof
-from history_checker.observations import Observations
+from history_checker.observations import Observations, parse_output
 
 
 def check_operation_reads(seen: Observations) -> None:
@@ -34,10 +34,7 @@ def check_operation_reads(seen: Observations) -> None:
         else:
             operation = execution.operation
             expected = [output._replace(claim_mode=output.claim_mode or AUTOMATIC) for output in operation.outputs]
-            payments = [
-                Output(item["destination"], item["recipient"], item["token"], int(item["amount"]), item["claimMode"])
-                for item in response["payments"]
-            ]
+            payments = list(map(parse_output, response.get("payments", [])))
             is_expected = payments == expected and response.get("mint", False) == operation.is_issue
             seen.expect("operation_reads", is_expected, call, "has", response, "instead of", operation)
             seen.count_old_read(call, key[0], execution.height, is_expected)
@@ -56,7 +53,7 @@ def verify_batch_receipt(seen: Observations, call: Call, receipt: Json, keys: li
     proof, epoch = reader.read_list(reader.read_hash), ledger.epochs[header.chain][header.height - 1]
     if is_credits:
         is_proven = fold_proof(count, dict(items), proof) == header.claim_root
-        return is_proven and [epoch.credits[index].exit.key for index, _ in items] == keys
+        return is_proven and [epoch.claims[index].exit.key for index, _ in items] == keys
     root = fold_proof(count, {index: hash_leaf(protocol.TAG_LEDGER_OPERATION, item) for index, item in items}, proof)
     ledger_hash = hash_tagged(protocol.TAG_LEDGER, struct.pack("<I", count) + (root or b"") + authorizations_hash)
     return ledger_hash == header.ledger_hash and [epoch.operations[index].key for index, _ in items] == keys
@@ -77,9 +74,9 @@ def check_batch_receipts(seen: Observations) -> None:
             keys = [(chain, request["sender"], transfer_id) for transfer_id in request["transferIds"]]
             heights = {key: ledger.executions[key].height for key in keys if key in ledger.executions}
         for key in (keys[index] for index in absent if keys[index] in heights):
-            was_seen = (
-                seen.was_certified(chain, heights[key], call.start) or stages.get_before(key, call.start) >= min_stage
-            )
+            stage = stages.get_before(key, call.start)
+            is_returned = call.method == "ProveCredits" and stage == RETURNED
+            was_seen = seen.was_certified(chain, heights[key], call.start) or (stage >= min_stage and not is_returned)
             seen.expect("batch_receipts", not was_seen, call, "calls", key, "absent, which was observed earlier")
         for receipt in receipts:
             try:

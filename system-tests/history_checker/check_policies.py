@@ -11,43 +11,61 @@ from history_checker.observations import Observations, RunningMaximum, parse_exi
 DEFAULT_POLICY: Json = {"version": 0, "blocked_sources": [], "minimums": {}}
 
 
-def compute_wait(policy: Json, exit_: Exit) -> str:
+def compute_wait(policy: Json, exit_: Exit, listed_tokens: set[str]) -> str:
+    if exit_.returns:
+        return "WAITING_FOR_AUTOMATIC_DELIVERY"
     if exit_.source in policy["blocked_sources"]:
         return "WAITING_FOR_POLICY_BLOCKED_SOURCE"
+    if exit_.output.token not in listed_tokens:
+        return "WAITING_FOR_POLICY_UNACCEPTED_TOKEN"
     if exit_.output.claim_mode != AUTOMATIC:
         return "WAITING_FOR_MANUAL_CLAIM"
     is_below = exit_.output.amount < policy["minimums"].get(exit_.output.token, 0)
     return "WAITING_FOR_POLICY_BELOW_MINIMUM" if is_below else "WAITING_FOR_AUTOMATIC_DELIVERY"
 
 
+class Policies:
+    """The replies with a chain's policy, and the updates that may have taken effect."""
+
+    def __init__(self, seen: Observations) -> None:
+        self.listed_tokens = {token for _, _, token, _ in seen.history.allocations}
+        self.replies = [
+            (call, call.context.get("policy", call.request)["chain"], int(response["version"]), response["encoded"])
+            for call, response in seen.history.select_responses("GetClaimPolicy", "SetClaimPolicy")
+        ]
+        self.versions = RunningMaximum((chain, call.end, version) for call, chain, version, _ in self.replies)
+        self.contents = {(chain, version): encoded for _, chain, version, encoded in reversed(self.replies)}
+        self._updates = defaultdict(list)
+        for call, policy in ((call, call.context["policy"]) for call in seen.history.calls if "policy" in call.context):
+            if self.contents.get((policy["chain"], policy["version"]), policy["encoded"]) == policy["encoded"]:
+                self._updates[policy["chain"]].append((call.start, policy))
+
+    def list_waits(self, exit_: Exit, start: float, end: float) -> set[str]:
+        """Returns what `exit_` waits for under each policy that may have held between `start` and `end`."""
+        chain = exit_.output.destination
+        policies = [DEFAULT_POLICY, *(policy for time, policy in self._updates[chain] if time < end)]
+        min_version = self.versions.get_before(chain, start)
+        return {compute_wait(item, exit_, self.listed_tokens) for item in policies if item["version"] >= min_version}
+
+
 def check_policies(seen: Observations) -> None:
-    replies = [
-        (call, call.context.get("policy", call.request)["chain"], int(response["version"]), response["encoded"])
-        for call, response in seen.history.select_responses("GetClaimPolicy", "SetClaimPolicy")
-    ]
-    versions = RunningMaximum((chain, call.end, version) for call, chain, version, _ in replies)
-    contents: dict[tuple[int, int], str] = {}
-    for call, chain, version, encoded in replies:
-        is_expected = contents.setdefault((chain, version), encoded) == encoded
+    policies = Policies(seen)
+    for call, chain, version, encoded in policies.replies:
+        is_expected = policies.contents[chain, version] == encoded
         is_expected &= call.context.get("policy", {"encoded": encoded})["encoded"] == encoded
-        is_expected &= version >= versions.get_before(chain, call.start)
+        is_expected &= version >= policies.versions.get_before(chain, call.start)
         seen.expect("policy_versions", is_expected, call, "has a stale or second policy at version", version)
-    updates = defaultdict(list)
-    for call in seen.history.calls:
-        if (policy := call.context.get("policy")) and contents.get(
-            (policy["chain"], policy["version"]), policy["encoded"]
-        ) == policy["encoded"]:
-            updates[policy["chain"]].append((call.start, policy))
 
     def check_wait(call: Call, exit_: Exit, wait: str) -> None:
         chain = exit_.output.destination
         if wait == "WAITING_FOR_CLOSED_DESTINATION":
             seen.expect("reopened_chain", may_be_closed(seen, chain, call.start, call.end), call, "has", wait, exit_)
             return
-        policies = [DEFAULT_POLICY, *(policy for start, policy in updates[chain] if start < call.end)]
-        waits = {
-            compute_wait(item, exit_) for item in policies if item["version"] >= versions.get_before(chain, call.start)
-        }
+        if wait == "WAITING_FOR_NOTHING_RETURNED" or seen.was_returned(exit_, call.start):
+            is_returned = wait == "WAITING_FOR_NOTHING_RETURNED" and seen.ledger.is_repaid(exit_.key)
+            seen.expect("single_outcome", is_returned, call, "has", wait, "for", exit_)
+            return
+        waits = policies.list_waits(exit_, call.start, call.end)
         seen.expect("policy_holds", wait in waits, call, "has", wait, "instead of", waits, "for", exit_)
 
     for call, status in seen.history.select_responses("GetTransferStatus"):

@@ -5,23 +5,23 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 
-from harness.protocol import MANUAL, TAG_EPOCH_EXITS, TransferKey, hash_leaf
+from harness.protocol import MANUAL, TAG_EPOCH_EXITS, ReturnReason, TransferKey, hash_leaf
 from history_checker.check_writes import (
     check_certificate,
     check_claim_receipt,
     check_expiry,
     check_operation_receipt,
-    decode_operation,
+    check_return_receipt,
 )
-from history_checker.decoding import Reader
+from history_checker.decoding import Reader, decode_operation
 from history_checker.history import Call, History, Json
 from history_checker.ledger import Account
 from history_checker.merkle import fold_proof
-from history_checker.observations import Observations, RunningMaximum, list_heights, parse_exit
+from history_checker.observations import Observations, RunningMaximum, list_heights, parse_exit, parse_reason
 from history_checker.workload import build_status_request
 
-STAGES = ["UNKNOWN", "EXPIRED", "COMMITTED", "EXIT_CERTIFIED", "CLAIM_COMMITTED", "SETTLED"]
-UNKNOWN, EXPIRED, COMMITTED, EXIT_CERTIFIED, CLAIM_COMMITTED, SETTLED = range(len(STAGES))
+STAGES = ["UNKNOWN", "EXPIRED", "COMMITTED", "EXIT_CERTIFIED", "CLAIM_COMMITTED", "SETTLED", "RETURNED"]
+UNKNOWN, EXPIRED, COMMITTED, EXIT_CERTIFIED, CLAIM_COMMITTED, SETTLED, RETURNED = range(len(STAGES))
 
 
 def parse_stage(status: Json) -> int:
@@ -80,7 +80,7 @@ def check_balances(seen: Observations) -> None:
 
 
 def check_final_balances(seen: Observations) -> None:
-    """Uses the operations alone, and none of the credits that the chains report."""
+    """Uses the operations and which exits were returned, but none of the credits that the chains report."""
     expected: Counter[Account] = Counter()
     for chain, address, token, amount in seen.history.allocations:
         expected[chain, address, token] += amount
@@ -88,6 +88,8 @@ def check_final_balances(seen: Observations) -> None:
     flood_keys = {decode_operation(text).key for call in flood_calls for text in call.context["operations"]}
     for key, execution in seen.ledger.executions.items():
         for index, output in enumerate(execution.operation.outputs):
+            if output.claim_mode and seen.ledger.is_repaid(execution.exits[index].key):
+                continue
             if not execution.operation.is_issue:
                 expected[key[0], key[1], output.token] -= output.amount
             # A flood's manual exit is claimed only if it shares a proof with another exit.
@@ -102,7 +104,7 @@ def check_final_balances(seen: Observations) -> None:
         for wallet in response["wallets"] if "is_final" in call.context else []:
             for token, amount in parse_balances(wallet).items():
                 actual[call.request["chain"], wallet["wallet"], token] = amount
-    for account in expected.keys() | actual.keys():
+    for account in (it for it in expected.keys() | actual.keys() if it[0] != seen.history.retired_chain):
         is_equal = actual[account] == expected[account]
         seen.expect("final_balances", is_equal, account, "holds", actual[account], "instead of", expected[account])
 
@@ -173,7 +175,7 @@ def check_stages(seen: Observations) -> None:
     for call, response in seen.history.select_responses("IsClaimed"):
         key = call.request["source"], int(call.request["position"])
         was_credited = seen.was_certified(call.request["destination"], seen.ledger.credit_heights.get(key), call.start)
-        if was_credited or stages.get_before(key, call.start) >= CLAIM_COMMITTED:
+        if was_credited or stages.get_before(key, call.start) in (CLAIM_COMMITTED, SETTLED):
             seen.expect("claimed_reads", response["claimed"], call, "denies a credit that was observed earlier")
         if response["claimed"]:
             check_claim_receipt(seen, call, key, response["receipt"])
@@ -212,19 +214,28 @@ def check_status(seen: Observations, stages: RunningMaximum, call: Call, status:
         return
     check_operation_receipt(seen, call, execution.operation, status["receipt"])
     outputs = status.get("outputs", [])
-    is_consistent = len(outputs) == len(execution.exits) and stage == min(map(parse_stage, outputs), default=SETTLED)
+    output_stages = [SETTLED, *map(parse_stage, outputs)]
+    expected_stage = min(output_stages) if min(output_stages) < SETTLED else max(output_stages)
+    is_consistent = len(outputs) == len(execution.exits) and stage == expected_stage
     seen.expect("status_order", is_consistent, call, "does not have the stage of its least advanced output")
     for exit_, output in zip(execution.exits, outputs, strict=False):
         if is_unanswered(call, output) and parse_stage(output) == EXIT_CERTIFIED:
             continue
         stage, earlier_stage = parse_stage(output), stages.get_before(exit_.key, call.start)
-        if credit_height := seen.ledger.credit_heights.get(exit_.key):
-            check_stage_at_height(seen, call, exit_.output.destination, credit_height, stage, SETTLED)
+        if outcome_height := seen.ledger.get_outcome_height(exit_.key):
+            check_stage_at_height(seen, call, exit_.output.destination, outcome_height, stage, SETTLED)
         seen.expect(
             "status_order", stage >= earlier_stage, call, exit_.key, STAGES[stage], "after", STAGES[earlier_stage]
         )
-        if stage >= CLAIM_COMMITTED:
-            is_durable = int(output["destinationHeight"]) == credit_height
+        # A chain that is retired never certifies its last epochs.
+        if stage >= CLAIM_COMMITTED and exit_.key not in seen.ledger.refund_heights:
+            is_durable = int(output["destinationHeight"]) == outcome_height
             seen.expect("committed_is_durable", is_durable, call, "has", exit_.key, "at", output["destinationHeight"])
         if stage == SETTLED:
             check_claim_receipt(seen, call, exit_.key, output["receipt"])
+        elif stage == RETURNED:
+            check_return_receipt(seen, call, exit_.key, output["returnReceipt"])
+            refund = exit_.derive_return(ReturnReason.RETIRED_DESTINATION)
+            returns = seen.ledger.return_exits.get(exit_.key, refund).returns
+            is_expected = returns is not None and returns.reason == parse_reason(output)
+            seen.expect("return_receipts", is_expected, call, "has", output["returnReason"], "instead of", returns)

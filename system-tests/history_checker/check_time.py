@@ -65,6 +65,13 @@ def check_deadlines(seen: Observations) -> None:
             seen.expect("transfer_deadline", is_on_time, f"{duration:.1f} s:", item, *faults)
 
 
+def may_lag(history: History, start: float, end: float) -> bool:
+    """Checkpoint time does not step while only two replicas answer, and one of those has a wrong clock."""
+    faults = [fault for fault in list_faults(history, start, end) if fault.kind == "fault"]
+    nodes = (node for fault in faults for node in fault.details.get("nodes", []))
+    return any(fault.name == "wrong_clock" for fault in faults) and any(node.startswith("aggregator") for node in nodes)
+
+
 def check_checkpoint_time(seen: Observations) -> None:
     history = seen.history
     first_attempts: dict[bytes, Attempt] = {}
@@ -86,7 +93,8 @@ def check_checkpoint_time(seen: Observations) -> None:
         if execution and has_executed and attempt.receipt:
             checkpoint = seen.ledger.get_certificate(operation.chain, execution.height).checkpoint
             time = checkpoint.time_ms / 1000 - history.start_time
-            seen.expect("checkpoint_time", call.start - 5 < time < call.end + 5, call, "is certified at the time", time)
+            is_on_time = time < call.end + 5 and (call.start - 5 < time or may_lag(history, call.start, call.end))
+            seen.expect("checkpoint_time", is_on_time, call, "is certified at the time", time)
 
 
 def check_call_durations(seen: Observations) -> None:

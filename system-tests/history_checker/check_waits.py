@@ -2,7 +2,7 @@
 
 import base64
 
-from history_checker.check_writes import check_claim_receipt, list_attempts
+from history_checker.check_writes import check_claim_receipt, check_return_receipt, list_attempts
 from history_checker.client import encode_base64
 from history_checker.decoding import Reader
 from history_checker.observations import Observations
@@ -19,6 +19,9 @@ def check_waits(seen: Observations) -> None:
     for call, response in seen.history.select_responses("WaitForCredits"):
         for failure in response.get("failures", []):
             seen.expect("waits", failure["error"]["retriable"], call, "has a final error:", failure)
+        for item in response.get("returns", []):
+            exit_, _ = Reader(call.request["exits"][item["index"]]).read_exit()
+            check_return_receipt(seen, call, exit_.key, item["receipt"])
         for group in response.get("creditGroups", []):
             for index, inclusion in zip(group["indexes"], group["inclusions"], strict=True):
                 encoded = encode_base64(base64.b64decode(group["certificate"]) + base64.b64decode(inclusion))

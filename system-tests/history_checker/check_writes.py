@@ -3,12 +3,12 @@
 import base64
 import struct
 from dataclasses import dataclass
-from functools import cache
+from itertools import pairwise
 
 from harness import protocol
 from harness.protocol import MANUAL, Operation, hash_leaf, hash_tagged
 from history_checker.client import NO_REPLY, encode_base64
-from history_checker.decoding import Certificate, Reader
+from history_checker.decoding import Certificate, Reader, decode_operation
 from history_checker.history import Call, History, Json
 from history_checker.merkle import fold_proof
 from history_checker.observations import Observations, find_fields, parse_exit
@@ -21,6 +21,7 @@ RETRIABLE_CODES = {
     "NOT_CERTIFIED",
     "UNKNOWN_REGISTRY_VERSION",
     "CHAIN_STOPPED",
+    "OUTFLOW_LIMIT_REACHED",
 }
 RECORDED_CODES = {
     "INSUFFICIENT_BALANCE",
@@ -29,8 +30,14 @@ RECORDED_CODES = {
     "TOKEN_EXISTS",
     "UNKNOWN_TOKEN",
     "SUPPLY_CAP_EXCEEDED",
+    "OUTFLOW_LIMIT_EXCEEDED",
+    "PRECONDITION_FAILED",
+    "WALLET_BLOCKED",
+    "WALLET_NOT_OPEN",
 }
 REJECTION_CODES = {"EXPIRED", "TRANSFER_ID_CONFLICT", "INVALID_SIGNATURE", "INVALID_AMOUNT", *RECORDED_CODES}
+MAX_REFUSAL_EXTENSION_MS = 300_000
+REGISTRY_LEASE_SECONDS = 2  # for which a sequencer may not know a rotation
 PROOF_ERROR_CODES = {"INVALID_PROOF", "UNCERTIFIED_PROOF"}
 
 
@@ -43,10 +50,11 @@ class Attempt:
     receipt: Json | None
     error_code: str | None
 
-
-@cache
-def decode_operation(encoded: str) -> Operation:
-    return Reader(encoded).read_operation()
+    @property
+    def refused_until_ms(self) -> int:
+        """The latest valid_until_ms that a recorded error or EXPIRED of this attempt covers."""
+        own_ms = self.operation.valid_until_ms
+        return max(own_ms, min(int(self.call.request.get("refuseUntilMs", 0)), own_ms + MAX_REFUSAL_EXTENSION_MS))
 
 
 def expand_results(call: Call) -> list[tuple[int, Json]]:
@@ -68,6 +76,8 @@ def list_attempts(history: History) -> list[Attempt]:
     for call in history.calls:
         is_batch = call.method in ("SubmitBatch", "SubmitStream")
         results = dict(expand_results(call)) if is_batch else {0: call.response or {"error": call.error}}
+        if "encodedReceipt" in results.get(0, {}):  # of ConfirmOperation
+            results = {0: {"receipt": {"encoded": results[0]["encodedReceipt"]}}}
         for index, encoded in enumerate(call.context.get("operations", [])):
             result: Json = results.get(index, {"error": {"code": NO_REPLY}})
             attempts.append(
@@ -79,6 +89,14 @@ def list_attempts(history: History) -> list[Attempt]:
 def check_certificate(seen: Observations, call: Call, certificate: Certificate, readable: Json | None) -> bool:
     """Verifies a reply's certificate, and returns whether it is the final one of its height."""
     seen.ledger.check_certificate(certificate, call)
+    version = seen.registry_versions.get_before(None, call.start - REGISTRY_LEASE_SECONDS)
+    for old_key, key in pairwise(seen.ledger.registry.aggregator_keys):
+        if (
+            key.registry_version <= version
+            and old_key.first_sequence <= certificate.checkpoint.sequence < key.first_sequence
+        ):
+            has_proof = certificate.retirement_proof or old_key.checkpoint_count == 1
+            seen.expect("retirement_proofs", has_proof, call, "lacks the proof of version", key.registry_version)
     epoch = seen.ledger.get_epoch(certificate.header.chain, certificate.header.height)
     is_final = (
         epoch is not None
@@ -133,13 +151,31 @@ def check_claim_receipt(seen: Observations, call: Call, key: protocol.ExitKey, r
     seen.count_old_read(call, header.chain, header.height, is_durable)
 
 
+def check_return_receipt(seen: Observations, call: Call, key: protocol.ExitKey, encoded: str) -> None:
+    reader = Reader(encoded)
+    certificate, (exit_, leaf), index = reader.read_certificate(), reader.read_exit(True), reader.read_integer(4)
+    header, final_epoch = certificate.header, (exit_.output.destination, seen.ledger.return_heights.get(key))
+    final_epoch = (key[0], seen.ledger.refund_heights[key]) if key in seen.ledger.refund_heights else final_epoch
+    is_durable = (
+        check_certificate(seen, call, certificate, None)
+        and fold_proof(header.claim_count, {index: leaf}, reader.read_list(reader.read_hash)) == header.claim_root
+        and exit_ == seen.ledger.exits.get(key)
+        and (header.chain, header.height) == final_epoch
+    )
+    seen.expect("return_receipts", is_durable, call, "returns", key, "at", header.height, "instead of", final_epoch)
+
+
 def check_errors(seen: Observations) -> None:
     for call in seen.history.calls:
         expected_codes = REJECTION_CODES if "operations" in call.context else set()
         expected_codes = PROOF_ERROR_CODES if "is_altered" in call.context else expected_codes
-        expected_codes = {"REFUSED_BY_POLICY"} if "exits" in call.context else expected_codes
+        expected_codes = {"REFUSED_BY_POLICY", "TRANSFER_RETURNED"} if "exits" in call.context else expected_codes
         expected_codes = {"INVALID_ARGUMENT"} if "policy" in call.context else expected_codes
         expected_codes = {"NOT_FOUND"} if "unansweredChains" in (call.response or {}) else expected_codes
+        expected_codes = {"TRANSFER_RETURNED"} if "is_old_client" in call.context else expected_codes
+        expected_codes = (
+            {"UNAUTHENTICATED", "ACCESS_DENIED"} if "api_key" in call.context and call.error else expected_codes
+        )
         if "expected_codes" in call.context:
             expected_codes = set(call.context["expected_codes"])
             promise = "wrong_chain" if "WRONG_CHAIN" in expected_codes else "bad_requests"
@@ -166,10 +202,12 @@ def check_claims(seen: Observations) -> None:
                 for exit_, result in zip(exits, results, strict=False):
                     if "receipt" in result:
                         check_claim_receipt(seen, call, parse_exit(exit_).key, result["receipt"])
+                    elif result["error"]["code"] == "TRANSFER_RETURNED":
+                        check_return_receipt(seen, call, parse_exit(exit_).key, result["error"]["returnReceipt"])
     for key, exit_ in seen.ledger.exits.items():
-        if exit_.output.claim_mode == MANUAL and key in seen.ledger.credit_heights:
-            was_credited = seen.was_credited(exit_, seen.first_claim_times[key])
-            seen.expect("manual_claims", not was_credited, exit_, "was credited before any claim")
+        if exit_.output.claim_mode == MANUAL and (height := seen.ledger.get_outcome_height(key)):
+            was_final = seen.was_certified(exit_.output.destination, height, seen.first_claim_times[key])
+            seen.expect("manual_claims", not was_final, exit_, "was credited or returned before any claim")
 
 
 def check_attempts(seen: Observations) -> None:

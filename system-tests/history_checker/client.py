@@ -11,11 +11,12 @@ from typing import Any
 
 import aiohttp
 
-from harness.protocol import Operation
+from harness.protocol import KeyType, Operation
 from history_checker.history import Call, History, Json
 
 CALL_TIMEOUT_SECONDS = 21.0  # above the 16 s for which a call waits for its chain
 NO_REPLY = "NO_REPLY"
+AUDITOR, REVOKED = "auditor", "revoked"  # names of API keys
 TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError, asyncio.IncompleteReadError, OSError)
 
 
@@ -42,11 +43,15 @@ def build_readable_request(operation: Operation) -> tuple[str, Json]:
         "transferId": operation.transfer_id,
         "validUntilMs": str(operation.valid_until_ms),
         "signature": {
-            "scheme": "SIGNATURE_SCHEME_ED25519",
-            "publicKey": operation.public_key.hex(),
+            "scheme": f"SIGNATURE_SCHEME_{operation.key_type.name}",
+            "publicKey": "0x" * (operation.key_type == KeyType.ETHEREUM) + operation.public_key.hex(),
             "value": operation.signature.hex(),
         },
     }
+    if operation.setting:
+        return "Submit", {"encoded": encode_base64(operation.encode())}
+    if operation.guard:
+        request["guard"] = {"key": operation.guard[:16].hex(), "runId": operation.guard[16:].hex()}
     outputs = []
     for output in operation.outputs:
         payee: Json = {"recipient": output.recipient, "token": output.token, "amount": str(output.amount)}
@@ -55,8 +60,11 @@ def build_readable_request(operation: Operation) -> tuple[str, Json]:
             if operation.supply_cap is None:
                 return "MintToken", {**request, **payee}
             return "CreateToken", {**request, **payee, "supplyCap": str(operation.supply_cap)}
+        payee["reference"] = output.reference
         if operation.is_local:
             return "Transfer", {**request, **payee}
+        payee["returnable"] = output.is_returnable
+        payee |= {"lifetimeSeconds": output.lifetime_seconds} if output.lifetime_seconds else {}
         outputs.append({"destination": output.destination, "claimMode": output.claim_mode, **payee})
     return "Withdraw", {**request, "outputs": outputs}
 
@@ -67,6 +75,7 @@ class Client:
         self.random = generator
         self.gateways: list[str] = []
         self.replicas: dict[int, list[str]] = defaultdict(list)
+        self.api_keys: dict[str, str] = {}  # by name. A call without the context `key_name` uses AUDITOR.
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=4), cookie_jar=aiohttp.DummyCookieJar()
         )
@@ -81,6 +90,9 @@ class Client:
         for name, address in nodes:
             if name.startswith("chain"):
                 self.replicas[int(name.split("-")[1])].append(address)
+
+    def _build_headers(self, key_name: str = AUDITOR) -> dict[str, str]:
+        return {"authorization": f"Bearer {self.api_keys[key_name]}"} if key_name else {}
 
     def choose_gateway(self) -> str:
         return self.random.choice(self.gateways)
@@ -97,7 +109,8 @@ class Client:
         call = Call(method, target, request, start, start, None, describe_transport_error(TimeoutError()), context)
         self.history.calls.append(call)
         try:
-            async with asyncio.timeout(timeout), self._session.post(build_url(target, method), json=request) as reply:
+            url, headers = build_url(target, method), self._build_headers(context.get("key_name", AUDITOR))
+            async with asyncio.timeout(timeout), self._session.post(url, json=request, headers=headers) as reply:
                 body = json.loads(await reply.read())
             call.response, call.error = (body, None) if reply.status == 200 else (None, parse_error(body))
         except TRANSPORT_ERRORS as error:
@@ -128,7 +141,9 @@ class Client:
         self.history.calls.append(call)
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
-                async for message in exchange_messages(target, "SubmitStream", protocol_name, requests):
+                async for message in exchange_messages(
+                    target, "SubmitStream", protocol_name, requests, self._build_headers()
+                ):
                     if message is None:
                         context["is_complete"] = True
                     for name in response:
@@ -153,7 +168,7 @@ class Client:
             async with self._session.post(
                 build_url(target, method),
                 data=struct.pack(">BI", 0, len(payload)) + payload,
-                headers={"content-type": "application/connect+json"},
+                headers={"content-type": "application/connect+json", **self._build_headers()},
                 timeout=aiohttp.ClientTimeout(sock_connect=3, sock_read=CALL_TIMEOUT_SECONDS),
             ) as reply:
                 while True:

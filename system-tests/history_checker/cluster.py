@@ -19,17 +19,20 @@ import aiohttp
 import psutil
 
 from harness.preload import build_preload_library
-from history_checker.client import TRANSPORT_ERRORS, Client
+from history_checker.client import AUDITOR, REVOKED, TRANSPORT_ERRORS, Client
 from history_checker.history import Json
 
 ADDRESS_PREFIX = "127.0.31."
 PORT_RANGE_SIZE = 100
 # Separate hosts for each role, so that a cut between two hosts is a partial partition of a chain or of the hub.
 HOST_ROLES = [["chain"]] * 4 + [["aggregator", "checker"]] * 3 + [["gateway", "relayer"]] * 3
+ZONE_COUNT = 4
 FIRST_GROUP_ID = 41000
 RECOVERY_TIMEOUT_SECONDS = 100  # above the 80 s within which a node fetches a change that it has missed
-# Small thresholds, so that a short run includes flushes, log purges and snapshot transfers.
-FREQUENT_FLUSHES = "flush_interval_bytes = 32768\nmin_flush_interval_ms = 500\nretained_log_bytes = 65536\n"
+FREQUENT_FLUSHES = "flush_interval_bytes = 32768\nmin_flush_interval_ms = 500\n"
+# By the seed's remainder. With a short log, a run has purges and snapshot transfers. With the default, a restart skips
+# the segments that a flush covers.
+REPLICATION_SETTINGS = ("", FREQUENT_FLUSHES + "retained_log_bytes = 65536\n", "", FREQUENT_FLUSHES)
 
 
 class ClusterError(Exception):
@@ -65,6 +68,7 @@ class Host:
     name: str
     directory: Path
     deployment: Path  # the operator's or a member's directory
+    zone: int | None  # None for a member's host
     supervisor: psutil.Popen | None = None
     is_replaced: bool = False
     group_id: int = 0  # the Unix group of its processes, by which nftables tells their sockets apart
@@ -144,6 +148,8 @@ class Cluster:
         self._port_socket, self.first_port = reserve_ports()
         self._address_suffixes = iter(range(1, 255))
         self._path_suffixes = itertools.count()
+        self._group_ids = itertools.count(FIRST_GROUP_ID)
+        self._api_keys_file = directory / "api-keys.txt"
 
     def allocate_address(self) -> str:
         return f"{ADDRESS_PREFIX}{next(self._address_suffixes)}"
@@ -154,6 +160,10 @@ class Cluster:
     def list_hosts(self, deployment: Path) -> list[Host]:
         return [host for host in self.hosts if host.deployment == deployment and not host.is_replaced]
 
+    def choose_zone(self) -> list[Host]:
+        zone = self.random.randrange(ZONE_COUNT)
+        return [host for host in self.list_hosts(self.deployment) if host.zone == zone]
+
     def list_nodes(self, prefix: str = "") -> list[Node]:
         nodes = [node for host in self.hosts if not host.is_replaced for node in host.list_nodes()]
         return [node for node in nodes if node.name.startswith(prefix)]
@@ -163,7 +173,11 @@ class Cluster:
         words = [str(argument) for argument in arguments]
         with self.history.record_event("command", " ".join(words).replace(f"{self.directory}/", "")) as details:
             process = subprocess.Popen(
-                [self.binary, "--json", *words], cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+                [self.binary, "--json", *words],
+                cwd=self.directory,
+                env={**os.environ, "BUTTONWOOD_API_KEY": self.client.api_keys.get(AUDITOR, "")},
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
             )
             timer = asyncio.get_running_loop().call_later(kill_after, process.kill)
             try:
@@ -196,11 +210,12 @@ class Cluster:
             "operator", *arguments, "--deployment", self.deployment, interrupt_probability=0.3
         )
 
-    async def start(self, chain_count: int, cadence: str, has_frequent_flushes: bool, log_filter: str | None) -> None:
+    async def start(self, chain_count: int, cadence: str, seed: int, log_filter: str | None) -> None:
+        await self._add_api_keys(chain_count)
         self._clock_library = build_preload_library(self.directory)
         rows = ["chain,address,token,base_units", *(",".join(map(str, row)) for row in self.history.allocations)]
         (self.directory / "allocations.csv").write_text("\n".join(rows) + "\n")
-        (self.directory / "topology.toml").write_text(self._build_topology(chain_count, cadence, has_frequent_flushes))
+        (self.directory / "topology.toml").write_text(self._build_topology(chain_count, cadence, seed))
         exit_code, result = await self.run_command("deploy", "generate", "topology.toml")
         if exit_code != 0:
             raise ClusterError(f"`deploy generate` failed: {result}")
@@ -209,33 +224,47 @@ class Cluster:
             for path in self.deployment.glob("hosts/*/nodes/*/node.toml"):
                 path.write_text(f"log_filter = {json.dumps(log_filter)}\n{path.read_text()}")
         for index in range(len(HOST_ROLES)):
-            self.add_host(f"host-{index}", self.deployment)
+            self.add_host(f"host-{index}", self.deployment, index % ZONE_COUNT)
         await self.run_until_success("deploy", "init")
         self.chains.extend(range(chain_count))
 
-    def _build_topology(self, chain_count: int, cadence: str, has_frequent_flushes: bool) -> str:
-        text = f'chain_count = {chain_count}\nallocations_file = "allocations.csv"\n'
+    async def _add_api_keys(self, chain_count: int) -> None:
+        scopes = {f"chain-{chain}": f"--chains={chain}" for chain in range(chain_count)}
+        for name, scope in (dict.fromkeys((AUDITOR, REVOKED), "--auditor") | scopes).items():
+            result = await self.run_until_success("add-api-key", name, scope, "--keys-file", self._api_keys_file)
+            self.client.api_keys[name] = result["api_key"]
+
+    async def revoke_api_key(self) -> None:
+        """Returns once each gateway has had time to read the file twice."""
+        lines = [line for line in self._api_keys_file.read_text().splitlines(True) if REVOKED not in line]
+        (partial_file := self.allocate_path("api-keys")).write_text("".join(lines))
+        partial_file.replace(self._api_keys_file)
+        await asyncio.sleep(2.5)
+
+    def _build_topology(self, chain_count: int, cadence: str, seed: int) -> str:
+        text = f'chain_count = {chain_count + 1}\nallocations_file = "allocations.csv"\n'
         text += f'token_authority = "{self.history.token_authority}"\n'
         text += "checker_count = 3\nrelayer_count = 2\ngateway_count = 3\n"
         text += f'[settings.chain]\nepoch_cadence = "{cadence}"\n'
-        if has_frequent_flushes:
-            text += "".join(f"[settings.{role}.replication]\n{FREQUENT_FLUSHES}" for role in ("chain", "aggregator"))
+        text += f'[settings.gateway]\napi_keys_file = "{self._api_keys_file}"\n'
+        if replication := REPLICATION_SETTINGS[seed % len(REPLICATION_SETTINGS)]:
+            text += "".join(f"[settings.{role}.replication]\n{replication}" for role in ("chain", "aggregator"))
         for index, token in enumerate(sorted({token for _, _, token, _ in self.history.allocations})):
             text += f'[tokens."{token}"]\nsymbol = "T{index}"\ndecimals = 0\n'
         for index in range(len(HOST_ROLES)):
             address = self.allocate_address()
             text += (
-                f'[[hosts]]\nname = "host-{index}"\nzone = "zone-{index % 4}"\nroles = {json.dumps(HOST_ROLES[index])}\n'
+                f'[[hosts]]\nname = "host-{index}"\nzone = "zone-{index % ZONE_COUNT}"\nroles = {json.dumps(HOST_ROLES[index])}\n'
                 f'address = "{address}"\nlisten_address = "{address}"\nfirst_port = {self.first_port}\n'
                 f"first_public_port = {self.first_port + PORT_RANGE_SIZE}\n"
                 f"first_monitoring_port = {self.first_port + 2 * PORT_RANGE_SIZE}\n"
             )
         return text
 
-    def add_host(self, name: str, deployment: Path) -> Host:
+    def add_host(self, name: str, deployment: Path, zone: int | None = None) -> Host:
         """Starts the bundle `name` of `deployment` on an empty data directory."""
-        host = Host(name, self.directory / "machines" / name, deployment)
-        host.group_id = FIRST_GROUP_ID + next(self._path_suffixes)
+        host = Host(name, self.directory / "machines" / name, deployment, zone)
+        host.group_id = next(self._group_ids)
         host.copy_bundle()
         (host.directory / "clock_offset").write_bytes(bytes(16))
         self.hosts.append(host)

@@ -56,7 +56,7 @@ class ExtendedReaders(Readers):
             if method == "GetTransferStatus":
                 await self.client.call(self.client.choose_gateway(), method, request)
             else:
-                key = {name: value for name, value in request.items() if name != "validUntilMs"}
+                key = {name: value for name, value in request.items() if name in ("source", "sender", "transferId")}
                 await self._read_everywhere(request["source"], method, key)
 
     async def _prove_operations(self) -> None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from dataclasses import replace
 from typing import Any
 
-from harness.protocol import AUTOMATIC, MANUAL, Operation, Output, Wallet, encode_policy, format_address
+from harness.protocol import AUTOMATIC, MANUAL, Operation, Output, Signer, Wallet, encode_policy, format_address
 from history_checker.client import Client, encode_base64
 from history_checker.decoding import Reader
 from history_checker.history import Json
@@ -30,7 +30,6 @@ WAIT_TIMEOUTS_MS = [3, 50, 500, 5000, 5000]
 class ExtendedWorkload(Workload):
     def __init__(self, client: Client, chains: list[int], generator: random.Random) -> None:
         super().__init__(client, chains, generator)
-        self.authority = self.wallets[1]
         self.new_addresses: list[str] = []
         self.unclaimed_exit_count = 0  # of the floods, which nobody claims
         self._token_indexes = itertools.count(100)
@@ -111,7 +110,7 @@ class ExtendedWorkload(Workload):
         self.new_addresses.append(wallet.address)
         return wallet
 
-    def _sign_again(self, wallet: Wallet, operation: Operation, shift_ms: int, amount_change: int = 0) -> Operation:
+    def _sign_again(self, wallet: Signer, operation: Operation, shift_ms: int, amount_change: int = 0) -> Operation:
         outputs = tuple(output._replace(amount=output.amount + amount_change) for output in operation.outputs)
         return wallet.sign_operation(
             bytes.fromhex(self.client.history.network_id),
@@ -124,7 +123,7 @@ class ExtendedWorkload(Workload):
         )
 
     def _sign_issue(
-        self, token: str, amount: int, cap: int | None = None, signer: Wallet | None = None, recipient: str = ""
+        self, token: str, amount: int, cap: int | None = None, signer: Signer | None = None, recipient: str = ""
     ) -> Operation:
         chain = int(token.split(":")[0])
         output = Output(chain, recipient or self.choose_skewed(self.wallets).address, token, amount, "")
@@ -164,7 +163,7 @@ class ExtendedWorkload(Workload):
                 operation = self._sign_outputs(wallet, chain, [withdrawal._replace(amount=2**127 + 1)] * 2)
             case _:
                 operation = self._sign_outputs(wallet, chain, [output])
-                operation = replace(operation, valid_until_ms=operation.valid_until_ms + 5)
+                operation = self._mark_forged(replace(operation, valid_until_ms=operation.valid_until_ms + 5))
         submissions = [
             self._submit_everywhere(operation) if self.random.random() < 0.5 else self.submit_batch([operation])
         ]

@@ -9,7 +9,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import psutil
 
-from history_checker.cluster import Cluster, Node, send_signal, wait_for_exit
+from history_checker.cluster import Cluster, Host, Node, send_signal, wait_for_exit
 from history_checker.members import replace_member_replica
 
 
@@ -44,7 +44,7 @@ class FaultInjector:
     async def inject_process_fault(self) -> None:
         scope = self.random.choices(["leader", "follower", "group", "node", "pool", "host"], [10, 3, 1, 5, 1, 2])[0]
         if scope == "host":
-            await self._disrupt_host()
+            await self._disrupt_hosts("host", [self.random.choice(self.cluster.list_hosts(self.cluster.deployment))])
         elif scope in ("node", "pool"):
             role = self.random.choice(["checker", "relayer", "gateway"])
             nodes = self.cluster.list_nodes(role)
@@ -77,19 +77,41 @@ class FaultInjector:
             async with pause_processes([process for node in nodes for process in node.list_processes()]):
                 await asyncio.sleep(seconds)
 
-    async def _disrupt_host(self) -> None:
-        host = self.random.choice(self.cluster.list_hosts(self.cluster.deployment))
+    async def disrupt_zone(self) -> None:
+        await self._disrupt_hosts("zone", self.cluster.choose_zone())
+
+    async def _disrupt_hosts(self, description: str, hosts: list[Host]) -> None:
         number, seconds = self.random.choice([SIGKILL, SIGSTOP, SIGTERM]), self.random.uniform(0.5, 5)
-        async with self.reserve_nodes(f"{number.name}_host", host.list_nodes()):
-            if host.is_replaced:
-                return
+        async with self.reserve_nodes(f"{number.name}_{description}", list_nodes(hosts)):
+            hosts = [host for host in hosts if not host.is_replaced]
             if number == SIGSTOP:
-                async with pause_processes(host.list_processes()):
+                async with pause_processes([process for host in hosts for process in host.list_processes()]):
                     await asyncio.sleep(seconds)
             else:
-                await host.stop(number)
+                await asyncio.gather(*(host.stop(number) for host in hosts))
                 await asyncio.sleep(seconds)
+                for host in hosts:
+                    self.cluster.start_host(host)
+
+    async def _replace_zone_disks(self, kind: str) -> None:
+        """Restarts every host of a zone on an empty data directory, or on an old copy of its own."""
+        hosts = self.cluster.choose_zone()
+        directories = {host: self.cluster.allocate_path("data") for host in hosts}
+        if kind == "roll_back_zone":
+            async with self.reserve_nodes("copy_disk_zone", list_nodes(hosts)):
+                async with pause_processes([process for host in hosts for process in host.list_processes()]):
+                    await asyncio.sleep(0.1)  # SIGSTOP does not interrupt a write in progress.
+                    for host, directory in directories.items():
+                        await asyncio.to_thread(shutil.copytree, host.directory / "data", directory)
+            await asyncio.sleep(self.random.uniform(0.5, 8))
+        async with self.reserve_nodes(kind, list_nodes(hosts)):
+            await asyncio.gather(*(host.stop() for host in hosts))
+            for host, directory in directories.items():
+                shutil.rmtree(host.directory / "data")
+                directory.mkdir(exist_ok=True)
+                directory.rename(host.directory / "data")
                 self.cluster.start_host(host)
+        await self._wait_for_catch_up(list_nodes(hosts))
 
     async def restart_all_hosts(self) -> None:
         async with self.reserve_nodes("SIGKILL_all_hosts", self.cluster.list_nodes()):
@@ -100,10 +122,12 @@ class FaultInjector:
 
     async def inject_disk_fault(self) -> None:
         kinds = ["wipe_disk", "roll_back_disk", "restore_backup", "replace_host", "replace_member", "restart_all"]
-        kind = self.random.choices(kinds, [4, 4, 3, 3, 1, 1])[0]
+        kind = self.random.choices([*kinds, "wipe_zone", "roll_back_zone"], [4, 4, 3, 3, 1, 1, 4, 4])[0]
         member_hosts = [host for host in self.cluster.hosts if host.deployment in self.cluster.initialized_members]
         if kind == "restart_all":
             await self.restart_all_hosts()
+        elif kind.endswith("_zone"):
+            await self._replace_zone_disks(kind)
         elif kind == "replace_host":
             await self._replace_host()
         elif kind != "replace_member":
@@ -175,11 +199,15 @@ class FaultInjector:
                 options = ["--name", name, "--address", address, "--listen-address", address]
                 await cluster.run_until_success("deploy", "replace-host", old_host.name, *options)
                 old_host.is_replaced = True
-                new_host = cluster.add_host(name, cluster.deployment)
+                new_host = cluster.add_host(name, cluster.deployment, old_host.zone)
                 await asyncio.sleep(self.random.uniform(0, 2))
         await self._wait_for_catch_up(new_host.list_nodes())
         await asyncio.sleep(3 if will_resume else 0)
         await cluster.remove_host(old_host)
+
+
+def list_nodes(hosts: list[Host]) -> list[Node]:
+    return [node for host in hosts for node in host.list_nodes()]
 
 
 @asynccontextmanager

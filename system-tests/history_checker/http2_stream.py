@@ -13,7 +13,7 @@ from history_checker.history import Json
 
 
 async def exchange_messages(
-    target: str, method: str, protocol_name: str, requests: list[Json]
+    target: str, method: str, protocol_name: str, requests: list[Json], other_headers: dict[str, str]
 ) -> AsyncGenerator[Json | None, None]:
     """Yields each response message, and then None if the stream ended without an error."""
     host, port = target.rsplit(":", 1)
@@ -21,7 +21,7 @@ async def exchange_messages(
     connection = h2.connection.H2Connection()
     connection.initiate_connection()
     headers = {":method": "POST", ":scheme": "http", ":authority": target}
-    headers |= {":path": f"/buttonwood.v1.Buttonwood/{method}", "te": "trailers"}
+    headers |= {":path": f"/buttonwood.v1.Buttonwood/{method}", "te": "trailers", **other_headers}
     connection.send_headers(1, [*headers.items(), ("content-type", f"application/{protocol_name}+json")])
     payloads = [json.dumps(request).encode() for request in requests]
     unsent, received = b"".join(struct.pack(">BI", 0, len(payload)) + payload for payload in payloads), b""

@@ -19,14 +19,19 @@ from history_checker.checker import check_history
 from history_checker.history import History
 from history_checker.ledger import decode_epochs
 from history_checker.report import PROMISES
-from history_checker.runner import FAULT_KINDS, STALL_SECONDS, Runner, Settings, record_history
+from history_checker.runner import FAULT_KINDS, STALL_SECONDS, Settings, record_history
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     directory = os.environ.get("BUTTONWOOD_BINARY_DIRECTORY", "target/release")
     parser.add_argument("binary", nargs="?", type=Path, default=Path(directory, "buttonwood"))
-    parser.add_argument("--seed", type=int, default=Settings.seed, help="an odd seed also makes replicas flush often")
+    parser.add_argument(
+        "--seed",
+        type=int,
+        default=Settings.seed,
+        help="an odd seed also makes replicas flush often; 1 modulo 4 keeps a short log",
+    )
     parser.add_argument("--chain-count", type=int, default=Settings.chain_count, help="at least 3")
     parser.add_argument("--fault-seconds", type=float, default=Settings.fault_seconds)
     parser.add_argument("--scenarios-per-second", type=float, default=Settings.scenarios_per_second)
@@ -44,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run_network(settings: Settings, output_directory: Path | None, runner_type: type[Runner] = Runner) -> History:
+def run_network(settings: Settings, output_directory: Path | None) -> History:
     if not settings.binary.is_file():
         sys.exit(f"binary {settings.binary} does not exist")
     _, open_file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -52,7 +57,7 @@ def run_network(settings: Settings, output_directory: Path | None, runner_type: 
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Both stop the cluster.
     gc.set_threshold(20_000, 10, 1_000_000)  # A full collection of the growing history would pause the load.
     with tempfile.TemporaryDirectory(prefix="blackbox-") as directory:
-        history = record_history(settings, Path(directory).resolve(), runner_type)
+        history = record_history(settings, Path(directory).resolve())
         if output_directory:
             ignored = shutil.ignore_patterns("data", "bundle")
             shutil.copytree(Path(directory) / "machines", output_directory, ignore=ignored, dirs_exist_ok=True)

@@ -8,8 +8,10 @@ import subprocess
 import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import cache
 
 from history_checker.cluster import FIRST_GROUP_ID, Cluster, ClusterError, Node
+from history_checker.faults import list_nodes
 
 BASE_RULES = """
 add table inet history
@@ -20,6 +22,7 @@ add chain inet history cuts { type filter hook input priority 0; }
     f"add rule inet history marks ct state new meta skgid {group_id} ct mark set {group_id}\n"
     for group_id in range(FIRST_GROUP_ID, FIRST_GROUP_ID + 80)
 )
+CUT_SECONDS = (0.3, 1, 3, 6, 14, 14)
 OPERATOR_MARK = 0  # of the connections of the operator's commands
 
 
@@ -27,6 +30,7 @@ async def run_nft(script: str) -> None:
     await asyncio.to_thread(subprocess.run, ["nft", "-f", "-"], input=script.encode(), check=True)
 
 
+@cache
 def match_connections(mark: int, server: Node) -> str:
     """Returns the start of a rule for the connections from the host with `mark` to `server`'s node port."""
     address, port = server.read_config()["listen_address"].split(":")
@@ -64,6 +68,22 @@ class NetworkFaults:
             await run_nft("flush chain inet history cuts\n")
 
     async def inject_partition(self) -> None:
+        await (self._cut_zone() if self.random.random() < 0.35 else self._cut_leader())
+
+    async def _cut_zone(self) -> None:
+        """Cuts a zone off from all other nodes, in one direction or both. Clients and the operator still reach it."""
+        nodes, rules = list_nodes(self.cluster.choose_zone()), []
+        others = [node for node in self.cluster.list_nodes() if node not in nodes]
+        direction = self.random.choice(["inbound", "outbound", "both", "both"])
+        for node in nodes:
+            for other in others:
+                rules += build_one_way_rules(node, other) if direction != "inbound" else []
+                rules += build_one_way_rules(other, node) if direction != "outbound" else []
+        with self.history.record_event("fault", f"cut_zone_{direction}", nodes=[node.name for node in nodes]):
+            async with self.apply_rules(rules):
+                await asyncio.sleep(self.random.choice(CUT_SECONDS))
+
+    async def _cut_leader(self) -> None:
         """Cuts a leader off from some of the nodes, in one direction or both. Clients still reach it."""
         cluster = self.cluster
         group = "aggregator" if self.random.random() < 0.3 else f"chain-{self.random.choice(cluster.chains[:3])}"
@@ -90,7 +110,7 @@ class NetworkFaults:
         details = {"nodes": [leader.name], "others": [node.name for node in scopes[scope]]}
         with self.history.record_event("fault", f"cut_{group.split('-')[0]}_{scope}_{direction}", **details):
             async with self.apply_rules(rules):
-                await asyncio.sleep(self.random.choice([0.3, 1, 3, 6, 14, 14]))
+                await asyncio.sleep(self.random.choice(CUT_SECONDS))
 
     async def inject_wrong_clock(self) -> None:
         """Steps the wall clock of one aggregator host and of one other host, and later steps them back."""

@@ -9,10 +9,14 @@ from collections.abc import Hashable, Iterable, Iterator
 from itertools import accumulate
 from typing import Any
 
-from harness.protocol import Exit, ExitKey, Output
+from harness.protocol import Exit, ExitKey, Output, Return, ReturnReason, TransferKey
+from history_checker.decoding import decode_operation
 from history_checker.history import Call, History, Json
 from history_checker.ledger import NO_POSITION, Ledger
 from history_checker.report import Report
+from history_checker.wallet_rules import RuleKey, RuleValue
+
+RETURN_METHODS = ("Submit", "Claim", "ClaimBatch", "GetTransferStatus", "WaitForSettlement")
 
 
 class RunningMaximum:
@@ -46,13 +50,24 @@ def find_fields(value: Any, name: str) -> Iterator[Any]:
             yield from find_fields(child, name)
 
 
+def parse_reason(fields: Json) -> ReturnReason:
+    return ReturnReason[fields["returnReason"].removeprefix("RETURN_REASON_")]
+
+
+def parse_output(fields: Json) -> Output:
+    payee = fields["destination"], fields["recipient"], fields["token"], int(fields["amount"])
+    terms = fields.get("reference", ""), fields.get("returnable", False), fields.get("lifetimeSeconds", 0)
+    return Output(*payee, fields.get("claimMode", ""), *terms)
+
+
 def parse_exit(fields: Json) -> Exit:
     """Parses an Exit or a HistoryEntry."""
-    amount, claim_mode = int(fields["amount"]), fields.get("claimMode", "")
-    output = Output(fields["destination"], fields["recipient"], fields["token"], amount, claim_mode)
-    return Exit(
-        fields["source"], int(fields.get("position", NO_POSITION)), fields["sender"], fields["transferId"], output
-    )
+    terms, position = fields.get("terms", {}), int(fields.get("position", NO_POSITION))
+    output, returns = parse_output({**fields, **terms}), None
+    if "originalPosition" in terms:
+        returns = Return(int(terms["originalPosition"]), parse_reason(terms))
+    deadline_ms = int(terms.get("deadlineMs", 0))
+    return Exit(fields["source"], position, fields["sender"], fields["transferId"], output, deadline_ms, returns)
 
 
 def list_encoded_receipts(call: Call) -> list[str]:
@@ -62,10 +77,18 @@ def list_encoded_receipts(call: Call) -> list[str]:
         receipts = [result["receipt"]["encoded"] for result in response.get("results", []) if "receipt" in result]
         return receipts + [group["certificate"] for group in response.get("receiptGroups", [])]
     if call.method == "WaitForCredits":
-        return [group["certificate"] for group in response.get("creditGroups", [])]
+        receipts = [item["receipt"] for item in response.get("returns", [])]
+        return receipts + [group["certificate"] for group in response.get("creditGroups", [])]
+    if call.method == "ConfirmOperation":
+        return list(find_fields(response, "encodedReceipt"))
     if call.method in ("GetReceipt", "ProveOperations", "ProveCredits"):
         return list(find_fields(response, "encoded"))
     return []
+
+
+def decode_height(receipt: str) -> tuple[int, int]:
+    chain, height = struct.unpack("<IQ", base64.b64decode(receipt[:16]))
+    return chain, height
 
 
 def list_heights(call: Call) -> list[tuple[int, int]]:
@@ -73,8 +96,11 @@ def list_heights(call: Call) -> list[tuple[int, int]]:
     if call.response and call.method in ("GetBalances", "ListHistory", "ListBalances", "GetBalanceTree"):
         return [(call.request["chain"], int(call.response["height"]))]
     if receipts := list_encoded_receipts(call):
-        return [struct.unpack("<IQ", base64.b64decode(text[:16])) for text in receipts]
-    return [(header["chain"], int(header["height"])) for header in find_fields(call.response, "header")]
+        return list(map(decode_height, receipts))
+    heights = [(header["chain"], int(header["height"])) for header in find_fields(call.response, "header")]
+    if call.method in RETURN_METHODS:
+        heights += map(decode_height, find_fields(call.response, "returnReceipt"))
+    return heights
 
 
 class Observations:
@@ -90,8 +116,19 @@ class Observations:
         self.acknowledged_heights = RunningMaximum(
             (chain, call.end, height) for call, chain, height in heights if call.method != "GetNetworkStatus"
         )
+        results = [(event.end, event.details.get("result", {})) for event in history.events if event.kind == "command"]
+        self.registry_versions = RunningMaximum(
+            [(None, time, result["registry_version"]) for time, result in results if "registry_version" in result]
+            + [
+                (None, call.end, len(info.get("encodedRegistryEntries", [])))
+                for call, info in history.select_responses("GetNetworkInfo")
+            ]
+        )
         self.first_claim_times: dict[ExitKey, float] = defaultdict(lambda: math.inf)
+        self.first_submission_times: dict[TransferKey, float] = defaultdict(lambda: math.inf)
         for call in history.calls:
+            for key in (decode_operation(encoded).key for encoded in call.context.get("operations", [])):
+                self.first_submission_times[key] = min(call.start, self.first_submission_times[key])
             for exit_ in map(parse_exit, call.context.get("exits", [])):
                 self.first_claim_times[exit_.key] = min(call.start, self.first_claim_times[exit_.key])
 
@@ -106,3 +143,14 @@ class Observations:
 
     def was_credited(self, exit_: Exit, time: float) -> bool:
         return self.was_certified(exit_.output.destination, self.ledger.credit_heights.get(exit_.key), time)
+
+    def was_returned(self, exit_: Exit, time: float) -> bool:
+        return self.was_certified(
+            exit_.output.destination, self.ledger.return_heights.get(exit_.key), time
+        ) or self.was_certified(exit_.source, self.ledger.refund_heights.get(exit_.key), time)
+
+    def list_rule_values(self, key: RuleKey, start: float, end: float) -> list[RuleValue]:
+        """Returns the values that a wallet state or record may have had between `start` and `end`."""
+        first, *later = self.ledger.rules.list_changes(key, self.certified_heights.get_before(key[0], start))
+        later = [item for item in later if item.operation and self.first_submission_times[item.operation.key] < end]
+        return [change.value for change in (first, *later)]

@@ -10,8 +10,14 @@ from contextlib import suppress
 from history_checker.cluster import Cluster
 from history_checker.faults import FaultInjector
 from history_checker.members import admit_chain
+from history_checker.workload import LIMITED_TOKEN
 
 MAX_ADMITTED_CHAINS = 2
+DEFAULT_QUOTA_OPTIONS = ("--exits-per-second=20000", "--burst-seconds=20")
+
+
+def build_limit_options(capacity: int) -> tuple[str, ...]:
+    return f"--capacity={capacity}", f"--refill-per-second={capacity // 7}"
 
 
 class Operator:
@@ -38,6 +44,7 @@ class Operator:
             "close_and_reopen_again": self._close_and_reopen,
             "admit_chain": self._admit_chain,
             "replace_checker": self._replace_checker,
+            "change_limit": self._change_limit,
         }
         if len(cluster.initialized_members) >= MAX_ADMITTED_CHAINS:
             del actions["admit_chain"]
@@ -45,6 +52,39 @@ class Operator:
         name = self._pending_actions.pop()
         with cluster.history.record_event("operator", name):
             await actions[name]()
+
+    async def set_limit(self, chain: int, *options: str) -> None:
+        result = await self.cluster.run_operator_command("set-outflow-limit", chain, LIMITED_TOKEN, *options)
+        if result["is_binding"]:
+            self.cluster.history.record_lasting_event(
+                "phase", "limit_is_binding", chain=chain, version=result["registry_version"]
+            )
+
+    async def lower_quota(self, chain: int) -> None:
+        """Lowers it twice, each time below what a burst has had admitted, and later restores the default."""
+        with self.cluster.history.record_event("operator", "lower_quota"):
+            for rate in (2500, 1000):
+                await self.cluster.run_operator_command(
+                    "set-quota", chain, "--exits-per-second", rate, "--burst-seconds=2"
+                )
+            await self._inject_fault("aggregator")
+            await asyncio.sleep(3)
+            await self.cluster.run_operator_command("set-quota", chain, *DEFAULT_QUOTA_OPTIONS)
+
+    async def rotate_before_outage(self) -> None:
+        """One chain is paused during the rotation, and resumes while the aggregator is."""
+        nodes = self.cluster.list_nodes(f"chain-{self.random.choice(self.cluster.chains)}-")
+        public_key = await self._add_key("aggregator")
+        pause = asyncio.create_task(self.faults.pause_nodes("chain_group", nodes, 4))
+        await self.cluster.run_operator_command("rotate-key", "aggregator", "--public-key", public_key)
+        await asyncio.gather(
+            pause, self.faults.pause_nodes("aggregator_group", self.cluster.list_nodes("aggregator"), 8)
+        )
+
+    async def _change_limit(self) -> None:
+        chain = self.random.randrange(2)
+        options = self.random.choice([("--remove",), *(build_limit_options(it) for it in (500, 1000, 4000))])
+        await asyncio.gather(self._inject_fault(f"chain-{chain}"), self.set_limit(chain, *options))
 
     async def _inject_fault(self, holder: str) -> None:
         await asyncio.sleep(self.random.uniform(0, 0.12))
@@ -59,7 +99,7 @@ class Operator:
         await asyncio.sleep(0.05)  # The fault may start before, during or after the command.
         await asyncio.gather(fault, self.cluster.run_operator_command(*arguments))
 
-    async def _rotate_key(self, holder: str) -> None:
+    async def _add_key(self, holder: str) -> str:
         cluster = self.cluster
         async with cluster.bundle_lock:
             nodes = [node for node in cluster.list_nodes() if node.group == holder]
@@ -67,7 +107,10 @@ class Operator:
             result = await cluster.run_until_success("add-key", holder, *options)
             for node in nodes:
                 node.host.copy_bundle(f"nodes/{node.name}")
-        await self._run_with_fault(holder, "rotate-key", holder, "--public-key", result["public_key"])
+        return str(result["public_key"])
+
+    async def _rotate_key(self, holder: str) -> None:
+        await self._run_with_fault(holder, "rotate-key", holder, "--public-key", await self._add_key(holder))
         if self.random.random() < 0.5:
             await self._remove_old_keys(holder)
 

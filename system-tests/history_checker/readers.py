@@ -78,8 +78,10 @@ class Readers:
         request = {"transferId": self.random.choice(self.workload.recent_operations).transfer_id}
         await self.client.call(self.client.choose_gateway(), "FindTransfers", request)
 
-    async def _read_pages(self, method: str, request: Json, chain: int | None, max_page_count: int) -> None:
-        listing = next(self._listing_ids)
+    async def _read_pages(
+        self, method: str, request: Json, chain: int | None, max_page_count: int, listing: int | None = None
+    ) -> None:
+        listing = next(self._listing_ids) if listing is None else listing
         for _ in range(max_page_count):
             page = (await self.client.call_until_final(method, request, chain, listing=listing)).response
             if page is None or "nextPageToken" not in page:

@@ -11,17 +11,32 @@ from signal import SIGKILL
 
 from history_checker.client import Client
 from history_checker.cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, ClusterError, send_signal
-from history_checker.decoding import Reader
-from history_checker.extended_readers import ExtendedReaders
-from history_checker.extended_workload import ExtendedWorkload
+from history_checker.decoding import decode_operation
 from history_checker.faults import FaultInjector
-from history_checker.history import History
+from history_checker.history import History, Json
 from history_checker.network_faults import NetworkFaults
-from history_checker.operator_actions import Operator
+from history_checker.operator_actions import Operator, build_limit_options
+from history_checker.payment_readers import PaymentReaders
+from history_checker.payment_workload import PaymentWorkload
+from history_checker.retirement import Retirement
 from history_checker.workload import build_is_claimed_request
 
 Action = Callable[[], Coroutine[None, None, None]]
-FAULT_KINDS = ("stall", "failover", "process", "disk", "operator", "partition", "clock", "policy", "outage", "overload")
+FAULT_KINDS = (
+    "stall",
+    "failover",
+    "process",
+    "disk",
+    "operator",
+    "partition",
+    "clock",
+    "policy",
+    "outage",
+    "zone",
+    "burst",
+    "deadline",
+    "overload",
+)
 STALL_SECONDS = {"adaptive": 14, "fixed": 40}
 
 
@@ -48,13 +63,14 @@ class Runner:
         self.random = self._create_generator("runner")
         self.client = Client(self.history, self._create_generator("client"))
         self.cluster = Cluster(settings.binary, directory, self.client, self._create_generator("cluster"))
-        self.workload = ExtendedWorkload(self.client, self.cluster.chains, self._create_generator("workload"))
-        self.readers = ExtendedReaders(self.workload, self._create_generator("readers"))
+        self.workload = PaymentWorkload(self.client, self.cluster.chains, self._create_generator("workload"))
+        self.readers = PaymentReaders(self.workload, self._create_generator("readers"))
         self.faults = FaultInjector(self.cluster, self._create_generator("faults"))
         self.operator = Operator(
             self.cluster, self.faults, self._create_generator("operator"), settings.copy_whole_bundles
         )
         self.network_faults = NetworkFaults(self.cluster, self._create_generator("network"))
+        self.retirement = Retirement(self.cluster, self.faults, self.workload, settings.chain_count)
         self._scenarios: set[asyncio.Task[None]] = set()
 
     def _create_generator(self, name: str) -> random.Random:
@@ -64,12 +80,11 @@ class Runner:
         settings = self.settings
         self.history.allocations = self.workload.allocate_funds(settings.chain_count)
         self.history.token_authority, self.history.cadence = self.workload.authority.address, settings.cadence
+        self.history.retired_chain = self.retirement.chain
         try:
             if "partition" in settings.faults:
                 await self.network_faults.install_rules()
-            await self.cluster.start(
-                settings.chain_count, settings.cadence, settings.seed % 2 == 1, settings.log_filter
-            )
+            await self.cluster.start(settings.chain_count, settings.cadence, settings.seed, settings.log_filter)
             try:
                 await self._run_load()
             except* ClusterError as errors:
@@ -101,6 +116,10 @@ class Runner:
         async with self._run_phase("first_checkpoint"):
             while not self.workload.checkpoint_time_ms:
                 await self.workload.update_checkpoint_time()
+        async with self._run_phase("rules"):
+            await asyncio.gather(self.workload.block_first_wallet(), self.cluster.revoke_api_key())
+            for chain in range(2):
+                await self.operator.set_limit(chain, *build_limit_options(1000))
         async with asyncio.TaskGroup() as tasks:
             followers = [
                 tasks.create_task(self.readers.follow_chains()),
@@ -108,7 +127,8 @@ class Runner:
             ]
             scenarios = (self.workload.run_scenario, self.readers.run_scenario)
             arrivals = [tasks.create_task(self._generate_arrivals(tasks, scenario)) for scenario in scenarios]
-            await self._inject_faults()
+            has_deadlines = "deadline" in self.settings.faults
+            await asyncio.gather(self._inject_faults(), *([self.workload.race_deadlines()] if has_deadlines else []))
             for task in arrivals:
                 task.cancel()
             async with self._run_phase("recovery"):
@@ -124,7 +144,9 @@ class Runner:
             await self.faults.restart_all_hosts()
             await self.cluster.wait_until_ready(self.cluster.list_nodes())
         async with self._run_phase("resend"):
-            await asyncio.gather(self.workload.resend_all(), self.readers.read_old_history())
+            await asyncio.gather(
+                self.workload.resend_all(), self.readers.read_old_history(), self.retirement.refund_exits()
+            )
 
     async def _generate_arrivals(self, tasks: asyncio.TaskGroup, run_scenario: Action) -> None:
         """Starts scenarios as a Poisson process, however many are still running."""
@@ -145,7 +167,12 @@ class Runner:
                 await self.faults.pause_nodes("chain_group", nodes, STALL_SECONDS[self.settings.cadence])
         if "failover" in self.settings.faults:
             await self._fail_over_during_claims()
+        if "burst" in self.settings.faults:
+            await self._fail_over_after_large_epoch()
         if "outage" in self.settings.faults:
+            with self.history.record_event("operator", "rotate_before_outage"):
+                await self.operator.rotate_before_outage()
+            await self.cluster.wait_until_ready(self.cluster.list_nodes())
             with self.history.record_event("phase", "outage"):
                 pause = self.faults.pause_nodes("aggregator_group", self.cluster.list_nodes("aggregator"), 13)
                 await asyncio.gather(pause, self.workload.probe_outage(13))
@@ -172,13 +199,34 @@ class Runner:
             ("operator", self.operator.run_next_action, 4),
             ("partition", self.network_faults.inject_partition, 4),
             ("clock", self.network_faults.inject_wrong_clock, 4),
-            ("policy", self.workload.change_policy, 3),
+            ("policy", self._change_policy, 3),
+            ("zone", self.faults.disrupt_zone, 16),
+            ("burst", self._fail_over_after_large_epoch, 60),
         ]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(asyncio.sleep(self.settings.fault_seconds))
+            tasks.create_task(self.retirement.retire_chain(self.settings.fault_seconds * self.random.uniform(0.2, 0.6)))
             for kind, action, max_gap_seconds in schedules:
                 if kind in self.settings.faults:
                     tasks.create_task(repeat_action(action, max_gap_seconds))
+
+    async def _change_policy(self) -> None:
+        await self.workload.block_returning_chain()
+        await self.workload.change_policy()
+
+    async def _fail_over_after_large_epoch(self) -> None:
+        """The replicas that have applied that epoch as followers then serve it."""
+        source, destination = self.random.sample(self.workload.funded_chains, 2)
+        operations, nodes = self.workload.sign_burst(source, destination), self.cluster.list_nodes("checker")
+        # Without checkers, a chain's pipeline fills up, and its next epoch takes all that waits.
+        pause = asyncio.create_task(self.faults.pause_nodes("checker_pool", nodes, 4))
+        await asyncio.sleep(2.5)
+        submission = asyncio.create_task(self.workload.submit_batch(operations, {"encodedOnly": True}))
+        await asyncio.sleep(0.3)
+        await asyncio.gather(pause, submission, self.operator.lower_quota(source))
+        await asyncio.sleep(self.random.uniform(0, 1))
+        chain = self.random.choice([source, destination])
+        await self.faults.disrupt_group(f"chain-{chain}", self.random.choice(["leader", "group"]))
 
     async def _fail_over_during_claims(self) -> None:
         """Kills a sequencer just after 5,000 claims were sent to it."""
@@ -214,23 +262,28 @@ class Runner:
             await asyncio.sleep(0.1)
 
     async def _read_final_state(self) -> None:
-        wallets: dict[int, set[str]] = defaultdict(lambda: {wallet.address for wallet in self.workload.wallets})
+        wallets: dict[int, set[str]] = defaultdict(
+            lambda: {wallet.address for wallet in self.workload.list_funded_wallets()}
+        )
         for encoded in {text for call in self.history.calls for text in call.context.get("operations", [])}:
-            for output in Reader(encoded).read_operation().outputs:
+            for output in decode_operation(encoded).outputs:
                 wallets[output.destination].add(output.recipient)
         claimed_exits = [
             exit_ for call, _ in self.history.select_responses("Claim") for exit_ in call.context.get("exits", [])
         ]
 
         async def read_chain(chain: int) -> None:
-            for exit_ in claimed_exits:
-                if exit_["destination"] == chain:
-                    await self.client.call_until_final("IsClaimed", build_is_claimed_request(exit_))
+            queries = [build_is_claimed_request(exit_) for exit_ in claimed_exits if exit_["destination"] == chain]
+            for start in range(0, len(queries), 50):
+                await asyncio.gather(*(self.client.call_until_final("IsClaimed", it) for it in queries[start:][:50]))
             request = {"chain": chain, "wallets": sorted(wallets[chain])}
             await self.client.call_until_final("GetBalances", request, is_final=True)
             latest = (await self.client.call_until_final("GetCertificate", {"chain": chain})).response or {}
+            await read_epochs(chain, latest["certificate"]["header"])
+
+        async def read_epochs(chain: int, last_header: Json) -> None:
             height = 1
-            while height <= int(latest["certificate"]["header"]["height"]):
+            while height <= int(last_header["height"]):
                 call = await self.client.call_until_final(
                     "ReadEpochs", {"chain": chain, "fromHeight": height, "protocolVersion": 2}, is_final=True
                 )
@@ -238,6 +291,8 @@ class Runner:
                     raise ClusterError(f"{call} failed: {call.error}")
                 height += len(call.response["epochs"])
 
+        status = (await self.client.call_until_final("GetNetworkStatus", {})).response or {}
+        await read_epochs(self.retirement.chain, status["chains"][self.retirement.chain]["header"])
         await asyncio.gather(*map(read_chain, self.cluster.chains))
         await self.client.call_until_final("GetNetworkInfo", {}, is_final=True)
 
@@ -255,8 +310,8 @@ class Runner:
         await self.cluster.run_command("status", "--replicas", "--deployment=deployment", "--timeout-seconds=5")
 
 
-def record_history(settings: Settings, directory: Path, runner_type: type[Runner] = Runner) -> History:
+def record_history(settings: Settings, directory: Path) -> History:
     async def run() -> History:
-        return await runner_type(settings, directory).run()
+        return await Runner(settings, directory).run()
 
     return asyncio.run(run())

@@ -6,20 +6,25 @@ system-tests/README.md has its command.
 import base64
 import os
 import pickle
+import struct
 import tempfile
 import unittest
 from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
+from harness.protocol import ReturnReason, SetRecord, SetWallet, WalletState
 from history_checker.check_writes import Attempt, list_attempts
 from history_checker.checker import check_history
 from history_checker.client import encode_base64
-from history_checker.decoding import Epoch
+from history_checker.decoding import Claim, Epoch, OutflowLimit
 from history_checker.history import Call, Event, History, Json
 from history_checker.ledger import decode_epochs
+from history_checker.registry import ROTATE_AGGREGATOR_KEY
 from history_checker.runner import Settings, record_history
+from history_checker.workload import LIMITED_TOKEN
 
 
 def flip_bit(encoded: str, offset: int) -> str:
@@ -29,6 +34,7 @@ def flip_bit(encoded: str, offset: int) -> str:
 
 
 class DoctoredHistoryTest(unittest.TestCase):
+    maxDiff = None
     pickled_run: bytes
     baseline_violations: dict[str, list[str]]
     history: History
@@ -37,7 +43,7 @@ class DoctoredHistoryTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         binary = Path(os.environ.get("BUTTONWOOD_BINARY_DIRECTORY", "target/release"), "buttonwood").resolve()
-        settings = Settings(binary, chain_count=3, fault_seconds=6, scenarios_per_second=60, faults=())
+        settings = Settings(binary, chain_count=3, fault_seconds=6, scenarios_per_second=60, faults=("policy",))
         with tempfile.TemporaryDirectory(prefix="blackbox-") as directory:
             history = record_history(settings, Path(directory).resolve())
         epochs = decode_epochs(history)
@@ -66,18 +72,18 @@ class DoctoredHistoryTest(unittest.TestCase):
         call.response, call.error = None, {"code": code, "retriable": False}
 
     def find_busy_epoch(self) -> Epoch:
-        return next(epoch for epoch in self.epochs[0] if epoch.credits and epoch.operations)
+        return next(epoch for epoch in self.epochs[0] if epoch.claims and epoch.operations)
 
     def test_unaltered_history(self) -> None:
-        self.assertEqual([name for name, found in self.baseline_violations.items() if found], [])
+        self.assertEqual({name: found[0] for name, found in self.baseline_violations.items() if found}, {})
 
     def test_double_credit(self) -> None:
-        self.epochs[0][-1].credits.append(self.find_busy_epoch().credits[0])
+        self.epochs[0][-1].claims.append(self.find_busy_epoch().claims[0])
         self.assert_violation("single_credit")
 
     def test_lost_claims(self) -> None:
         for epoch in self.epochs[0]:
-            epoch.credits.clear()
+            epoch.claims.clear()
         self.assert_violation("durable_claim")
 
     def test_lost_operations(self) -> None:
@@ -97,7 +103,7 @@ class DoctoredHistoryTest(unittest.TestCase):
         self.assert_violation("solvency")
 
     def test_credit_without_exit(self) -> None:
-        credit = self.find_busy_epoch().credits[0]
+        credit = self.find_busy_epoch().claims[0]
         credit.exit = credit.exit._replace(position=10**9)
         self.assert_violation("certified_exit")
 
@@ -106,7 +112,8 @@ class DoctoredHistoryTest(unittest.TestCase):
         self.assert_violation("single_execution")
 
     def test_execution_after_valid_until(self) -> None:
-        self.find_busy_epoch().certificate.header.timestamp_ms = 2**63
+        for epoch in self.epochs[0]:
+            epoch.certificate.header.timestamp_ms = 2**62
         self.assert_violation("single_execution")
 
     def test_invalid_checkpoint_signature(self) -> None:
@@ -205,7 +212,11 @@ class DoctoredHistoryTest(unittest.TestCase):
         call.method, call.context, call.response = (
             "ListUnclaimedTransfers",
             {"listing": -1},
-            {"transfers": [{"exit": exit_, "waitingFor": "WAITING_FOR_MANUAL_CLAIM"}]},
+            {
+                "transfers": [
+                    {"exit": exit_, "waitingFor": "WAITING_FOR_MANUAL_CLAIM", "sourceHeight": 1, "bookedAtMs": 1}
+                ]
+            },
         )
         call.request = {"chain": exit_["source"], "wallet": exit_["sender"], "role": "WALLET_ROLE_SENDER"}
         self.assert_violation("unclaimed_listing")
@@ -238,6 +249,12 @@ class DoctoredHistoryTest(unittest.TestCase):
 
     def test_execution_of_earlier_signing(self) -> None:
         self.refuse_earlier(self.find_withdrawal(), "INSUFFICIENT_BALANCE", 1)
+        self.assert_violation("later_signing")
+
+    def test_execution_before_refuse_until(self) -> None:
+        attempt = self.find_withdrawal()
+        self.refuse_earlier(attempt, "EXPIRED", -1)
+        self.history.calls[0].request["refuseUntilMs"] = attempt.operation.valid_until_ms
         self.assert_violation("later_signing")
 
     def test_error_without_cause(self) -> None:
@@ -380,7 +397,8 @@ class DoctoredHistoryTest(unittest.TestCase):
     def test_late_certificates(self) -> None:
         for epoch in self.epochs[0][10:]:
             epoch.certificate.checkpoint.time_ms += 11_000
-        self.history.events = [event for event in self.history.events if event.kind != "fault"]
+        self.history.events = [event for event in self.history.events if event.kind not in ("fault", "operator")]
+        self.history.calls = [call for call in self.history.calls if "policy" not in call.context]
         for promise in ("epoch_deadline", "transfer_deadline", "checkpoint_time"):
             self.assert_violation(promise)
 
@@ -396,8 +414,196 @@ class DoctoredHistoryTest(unittest.TestCase):
         self.find_call("FindWallet")[0].end += 6
         self.assert_violation("call_duration")
 
+    def list_epochs(self) -> list[Epoch]:
+        return [epoch for epochs in self.epochs.values() for epoch in epochs]
+
+    def find_claim(self, matches: Callable[[Claim], object]) -> tuple[Epoch, Claim]:
+        return next((epoch, claim) for epoch in self.list_epochs() for claim in epoch.claims if matches(claim))
+
+    def test_credit_of_returned_exit(self) -> None:
+        _, claim = self.find_claim(lambda claim: claim.return_reason)
+        self.epochs[claim.exit.output.destination][-1].claims.append(replace(claim, return_reason=None))
+        self.assert_violation("single_outcome")
+
+    def test_second_return(self) -> None:
+        _, claim = self.find_claim(lambda claim: claim.return_reason)
+        self.epochs[claim.exit.output.destination][-1].claims.append(claim)
+        self.assert_violation("single_outcome")
+
+    def test_return_of_final_exit(self) -> None:
+        self.find_claim(lambda claim: not claim.exit.output.is_returnable)[1].return_reason = ReturnReason.BELOW_MINIMUM
+        self.assert_violation("single_outcome")
+
+    def test_return_receipt_of_other_exit(self) -> None:
+        call, _ = self.find_call("Claim", lambda response: "returnReceipt" in response["results"][0].get("error", {}))
+        call.context["exits"][0] = {**call.context["exits"][0], "position": "999999"}
+        self.assert_violation("return_receipts")
+
+    def test_lost_repayment(self) -> None:
+        epoch, claim = self.find_claim(lambda claim: claim.exit.returns and not claim.refunded_exit)
+        epoch.claims.remove(claim)
+        self.assert_violation("single_repayment")
+
+    def test_repayment_of_other_amount(self) -> None:
+        _, claim = self.find_claim(lambda claim: claim.exit.returns and not claim.refunded_exit)
+        claim.exit = claim.exit._replace(output=claim.exit.output._replace(amount=claim.exit.output.amount + 1))
+        self.assert_violation("certified_exit")
+
+    def test_second_refund(self) -> None:
+        epoch, claim = self.find_claim(lambda claim: claim.refunded_exit)
+        epoch.claims.append(claim)
+        self.assert_violation("refunds")
+
+    def test_credit_of_refunded_exit(self) -> None:
+        _, claim = self.find_claim(lambda claim: claim.refunded_exit)
+        exit_ = claim.refunded_exit or claim.exit
+        self.epochs[exit_.output.destination][-1].claims.append(replace(claim, exit=exit_, refunded_exit=None))
+        self.assert_violation("refunds")
+
+    def test_missing_refund(self) -> None:
+        epoch, claim = self.find_claim(lambda claim: claim.refunded_exit)
+        epoch.claims.remove(claim)
+        self.assert_violation("refunds")
+
+    def test_returns_without_blocks(self) -> None:
+        for epoch in self.list_epochs():
+            epoch.operations[:] = [item for item in epoch.operations if not isinstance(item.setting, SetWallet)]
+        self.assert_violation("justified_return")
+
+    def block_wallet(self, chain: int, wallet: str) -> None:
+        """Adds the block after the chain's first setting."""
+        epoch, first = next((epoch, item) for epoch in self.epochs[chain] for item in epoch.operations if item.setting)
+        epoch.operations.append(replace(first, transfer_id="ab" * 16, setting=SetWallet(wallet, WalletState.BLOCKED)))
+
+    def test_credit_to_blocked_wallet(self) -> None:
+        for wallet in {wallet for _, wallet, _, _ in self.history.allocations}:
+            self.block_wallet(0, wallet)
+        self.assert_violation("justified_return")
+
+    def test_credit_after_deadline(self) -> None:
+        _, claim = self.find_claim(lambda claim: claim.exit.deadline_ms and not claim.return_reason)
+        claim.exit = claim.exit._replace(deadline_ms=1)
+        self.assert_violation("return_deadline")
+
+    def test_expiry_before_deadline(self) -> None:
+        self.find_claim(lambda claim: claim.exit.deadline_ms)[1].return_reason = ReturnReason.EXPIRED
+        self.assert_violation("return_deadline")
+
+    def test_credit_from_blocked_source(self) -> None:
+        for call in (call for call in self.history.calls if "policy" in call.context):
+            call.context["policy"]["blocked_sources"] = [0, 1, 2]
+        self.assert_violation("policy_credits")
+
+    def test_payment_of_blocked_wallet(self) -> None:
+        payment = next(item for epoch in self.epochs[0][::-1] for item in epoch.operations if not item.is_local)
+        self.block_wallet(0, payment.sender)
+        self.assert_violation("wallet_states")
+
+    def test_stale_wallet_state(self) -> None:
+        self.repeat_call("GetWalletStates")[1]["states"][0] = "WALLET_STATE_UNOPENED"
+        self.assert_violation("wallet_states")
+
+    def test_refusals_without_rule(self) -> None:
+        for code in ("PRECONDITION_FAILED", "OUTFLOW_LIMIT_EXCEEDED"):
+            self.setUp()
+            call, _ = self.repeat_call("Transfer")
+            call.context["operations"] = [encode_base64(replace(self.find_withdrawal().operation, guard=b"").encode())]
+            call.response, call.error = None, {"code": code, "retriable": False}
+            self.assert_violation("justified_error")
+
+    def test_payment_with_false_guard(self) -> None:
+        for epoch in self.list_epochs():
+            epoch.operations[:] = [item for item in epoch.operations if not isinstance(item.setting, SetRecord)]
+        self.assert_violation("record_guards")
+
+    def test_changed_reference(self) -> None:
+        self.find_call("Withdraw")[1]["receipt"]["exits"][0]["reference"] = "other"
+        self.assert_violation("durable_operation")
+
+    def test_listing_of_other_reference(self) -> None:
+        for call, _ in self.history.select_responses("ListHistory"):
+            call.request = {**call.request, "reference": "other"} if "reference" in call.request else call.request
+        self.assert_violation("references")
+
+    def test_booking_at_header_time(self) -> None:
+        entry = self.find_call("ListHistory", lambda page: "entries" in page)[1]["entries"][0]
+        entry["bookedAtMs"] = entry["timestampMs"]
+        self.assert_violation("booking_times")
+
+    def test_wrong_opening_balance(self) -> None:
+        self.find_call("GetStatement", lambda response: "balances" in response)[1]["balances"][0]["openingAmount"] += (
+            "1"
+        )
+        self.assert_violation("statements")
+
+    def test_statement_without_entry(self) -> None:
+        del self.find_call("ListStatementEntries", lambda page: len(page.get("entries", [])) > 1)[1]["entries"][0]
+        self.assert_violation("statements")
+
+    def test_epoch_booked_in_complete_period(self) -> None:
+        call, statement = self.find_call("GetStatement", lambda response: "closingHeight" in response)
+        checkpoint = self.epochs[call.request["chain"]][int(statement["closingHeight"])].certificate.checkpoint
+        checkpoint.time_ms = int(statement["toMs"]) - 1
+        self.assert_violation("complete_periods")
+
+    def test_outflow_above_capacity(self) -> None:
+        epoch = next(epoch for epoch in self.epochs[0][::-1] if any(not item.is_local for item in epoch.operations))
+        index, operation = next(item for item in enumerate(epoch.operations) if not item[1].is_local)
+        outputs = (operation.outputs[0]._replace(token=LIMITED_TOKEN, amount=10**6), *operation.outputs[1:])
+        epoch.operations[index] = replace(operation, outputs=outputs)
+        violations = check_history(self.history, self.epochs)[0].violations["outflow_limit"]
+        self.assertTrue(any("has lost" in violation for violation in violations))
+
+    def test_witness_with_other_limit(self) -> None:
+        next(epoch for epoch in self.list_epochs() if epoch.outflow_limits).outflow_limits[LIMITED_TOKEN] = (
+            OutflowLimit(10**9, 0)
+        )
+        self.assert_violation("outflow_limit")
+
+    def test_refusal_signed_for_other_nonce(self) -> None:
+        self.find_call("ConfirmOperation", lambda response: "encodedSignature" in response)[0].request[
+            "answerNonce"
+        ] = "00" * 16
+        self.assert_violation("signed_answers")
+
+    def test_changed_signed_balance(self) -> None:
+        _, response = self.find_call("GetBalances", lambda response: "encodedSignature" in response)
+        response["wallets"][0]["balances"][0]["amount"] += "1"
+        self.assert_violation("signed_answers")
+
+    def test_executed_forgery(self) -> None:
+        self.history.forged_operations.append(encode_base64(self.find_withdrawal().operation.encode()))
+        self.assert_violation("wallet_keys")
+
+    def test_refusal_of_valid_signature(self) -> None:
+        self.history.forged_operations.clear()
+        self.assert_violation("justified_error")
+
+    def test_epoch_over_quota(self) -> None:
+        self.find_busy_epoch().certificate.is_over_quota = True
+        self.assert_violation("within_quota")
+
+    def test_certificates_without_retirement_proof(self) -> None:
+        rotation = struct.pack("<IB", 1, ROTATE_AGGREGATOR_KEY) + bytes(32 + 65) + struct.pack("<Q", 10**6) + bytes(32)
+        list(self.history.select_responses("GetNetworkInfo"))[-1][1]["encodedRegistryEntries"].append(
+            encode_base64(rotation)
+        )
+        self.assert_violation("retirement_proofs")
+
+    def test_answer_for_other_chains_key(self) -> None:
+        call = next(call for call in self.history.calls if call.error and call.error["code"] == "ACCESS_DENIED")
+        call.response, call.error = {}, None
+        self.assert_violation("api_keys")
+
+    @patch("history_checker.ledger.LARGE_EPOCH_ITEMS", 10)
+    def test_wrong_root_of_large_epoch(self) -> None:
+        max(
+            self.list_epochs(), key=lambda epoch: epoch.certificate.header.exit_count
+        ).certificate.header.claim_root = bytes(32)
+        self.assert_violation("large_epochs")
+
     def test_failed_outcomes(self) -> None:
-        for promise in ("recovery", "no_crash", "product_audit"):
+        for promise in ("recovery", "no_crash", "product_audit", "return_delivery"):
             self.history.record_outcome(promise, False, "doctored")
             self.assert_violation(promise)
 

@@ -8,15 +8,18 @@ from collections import deque
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
-from harness.protocol import AUTOMATIC, MANUAL, Operation, Output, Wallet, encode_address
+from harness.protocol import AUTOMATIC, MANUAL, Operation, Output, Signer, Wallet, encode_address
 from history_checker.client import CALL_TIMEOUT_SECONDS, Client, build_readable_request, encode_base64
 from history_checker.decoding import Reader
 from history_checker.history import Call, Json
+from history_checker.wallet_keys import EthereumWallet, P256Wallet, ThresholdWallet
 
 Item = TypeVar("Item")
 
 WALLET_COUNT = 60
 TOKENS = ("0:0", "1:0", "2:7")
+LIMITED_TOKEN = "2:9"  # the only one with outflow limits
+REFERENCES = ("INV-1", "INV-10", "inv-1", '=1+1;"', "Zahlung für März 💶", "x" * 64, " ")
 INITIAL_BALANCE = 10**24  # above 2^64, so that a truncated amount shows
 LONG_VALIDITY_SECONDS = 1800
 
@@ -27,6 +30,7 @@ def build_status_request(operation: Operation) -> Json:
         "sender": operation.sender,
         "transferId": operation.transfer_id,
         "validUntilMs": operation.valid_until_ms,
+        "protocolVersion": 2,
     }
 
 
@@ -39,26 +43,40 @@ class Workload:
         self.client = client
         self.chains = chains  # shared with the cluster, which appends admitted chains
         self.random = generator
-        self.wallets = [Wallet(generator.randbytes(32)) for _ in range(WALLET_COUNT)]
+        self.authority = Wallet(generator.randbytes(32))
+        holders = [Wallet(generator.randbytes(32)), P256Wallet(generator), EthereumWallet(generator)]
+        self.threshold_wallet = ThresholdWallet(holders, generator)
+        self.wallets: list[Signer] = [holders[0], self.authority, *holders[1:], self.threshold_wallet]
+        self.wallets += [Wallet(generator.randbytes(32)) for _ in range(WALLET_COUNT - len(self.wallets))]
+        # The authority changes the states of these, but keeps the first blocked.
+        self.restricted_wallets = [Wallet(generator.randbytes(32)) for _ in range(4)]
         self.funded_chains: list[int] = []
         self.recent_operations: deque[Operation] = deque(maxlen=60)
         self.recent_exits: deque[Json] = deque(maxlen=60)
         self.deferred_proofs: list[Json] = []
-        self.checkpoint_time_ms = 0
+        self.checkpoint_time_ms = self.first_checkpoint_time_ms = 0
         self.executed_operations: list[Operation] = []
         self.refused_operations: list[Operation] = []
         self.all_exits: list[Json] = []
 
     def allocate_funds(self, chain_count: int) -> list[tuple[int, str, str, int]]:
+        """Also funds the chain after those, which is to be retired."""
         self.funded_chains = list(range(chain_count))
-        accounts = [(chain, wallet.address) for chain in self.funded_chains for wallet in self.wallets]
-        return [(chain, address, token, INITIAL_BALANCE) for chain, address in accounts for token in TOKENS]
+        accounts = [
+            (chain, wallet.address) for chain in range(chain_count + 1) for wallet in self.list_funded_wallets()
+        ]
+        tokens = (*TOKENS, LIMITED_TOKEN)
+        return [(chain, address, token, INITIAL_BALANCE) for chain, address in accounts for token in tokens]
+
+    def list_funded_wallets(self) -> list[Signer]:
+        return [*self.wallets, *self.restricted_wallets]
 
     async def update_checkpoint_time(self) -> None:
         """Reads the base of valid_until_ms. It falls behind the wall clock while the aggregator has no leader."""
         status = (await self.client.call(self.client.choose_gateway(), "GetNetworkStatus", {}, timeout=0.5)).response
         if status:
             self.checkpoint_time_ms = int(status["checkpoint"]["timeMs"])
+            self.first_checkpoint_time_ms = self.first_checkpoint_time_ms or self.checkpoint_time_ms
 
     async def follow_checkpoint_time(self) -> None:
         while True:
@@ -103,34 +121,48 @@ class Workload:
     def _build_output(self, source: int, claim_mode: str) -> Output:
         destination = self._choose_destination(source) if claim_mode else source
         amount = self.random.randint(1, 10 ** self.random.choice([1, 6, 20]))
-        return Output(
-            destination, self.choose_skewed(self.wallets).address, self.choose_skewed(TOKENS), amount, claim_mode
-        )
+        recipient, token = self.choose_skewed(self.wallets).address, self.choose_skewed(TOKENS)
+        reference = self.choose_skewed(REFERENCES) if self.random.random() < 0.3 else ""
+        return Output(destination, recipient, token, amount, claim_mode, reference)
 
-    def _choose_sender(self) -> tuple[Wallet, int]:
+    def _build_uncertain_output(self, source: int, claim_mode: str) -> Output:
+        """Returns an output that may be returned, or a local transfer that a wallet's state may refuse."""
+        output = self._build_output(source, claim_mode)
+        if self.random.random() < 0.25:
+            output = output._replace(recipient=self.random.choice(self.restricted_wallets).address)
+        if claim_mode and self.random.random() < 0.5:
+            output = output._replace(is_returnable=True, lifetime_seconds=self.random.choice([0, 0, 120, 2**32 - 1]))
+        return output
+
+    def _choose_sender(self) -> tuple[Signer, int]:
         return self.choose_skewed(self.wallets), self.choose_skewed(self.funded_chains)
 
     def _sign_outputs(
         self,
-        wallet: Wallet,
+        wallet: Signer,
         chain: int,
         outputs: Sequence[Output],
         transfer_id: str | None = None,
         validity_seconds: float = LONG_VALIDITY_SECONDS,
-        **issue_fields: Any,
+        **other_fields: Any,
     ) -> Operation:
         network_id = bytes.fromhex(self.client.history.network_id)
         valid_until_ms = self.checkpoint_time_ms + int(validity_seconds * 1000)
         transfer_id = transfer_id or self.generate_transfer_id()
         operation = wallet.sign_operation(
-            network_id, chain, transfer_id, valid_until_ms, tuple(outputs), **issue_fields
+            network_id, chain, transfer_id, valid_until_ms, tuple(outputs), **other_fields
         )
         self.recent_operations.append(operation)
         return operation
 
     def _build_operation(self, *claim_modes: str) -> Operation:
         wallet, chain = self._choose_sender()
-        return self._sign_outputs(wallet, chain, [self._build_output(chain, mode) for mode in claim_modes])
+        wallet = self.random.choice(self.restricted_wallets) if self.random.random() < 0.05 else wallet
+        return self._sign_outputs(wallet, chain, [self._build_uncertain_output(chain, mode) for mode in claim_modes])
+
+    def _mark_forged(self, operation: Operation) -> Operation:
+        self.client.history.forged_operations.append(encode_base64(operation.encode()))
+        return operation
 
     async def _submit_once(self, operation: Operation, target: str, timeout: float = CALL_TIMEOUT_SECONDS) -> Call:
         encoded = encode_base64(operation.encode())
@@ -163,7 +195,7 @@ class Workload:
         delay = 0.03
         while True:
             call = await self.client.call_until_final("GetTransferStatus", build_status_request(operation))
-            if call.response is None or call.response["stage"] in ("STAGE_SETTLED", "STAGE_EXPIRED"):
+            if call.response is None or call.response["stage"] in ("STAGE_SETTLED", "STAGE_RETURNED", "STAGE_EXPIRED"):
                 return
             await asyncio.sleep(delay)
             delay = min(2 * delay, 2)
@@ -198,6 +230,7 @@ class Workload:
         while True:
             call = await self.client.call_until_final("Claim", {"proof": proof["proof"]}, exits=proof["exits"])
             errors = [result["error"] for result in (call.response or {}).get("results", []) if "error" in result]
+            errors = [error for error in errors if error["code"] != "TRANSFER_RETURNED"]
             if not any(error["retriable"] for error in errors):
                 if errors or call.error:
                     self.deferred_proofs.append(proof)  # claimed again once the policies are reset
@@ -235,7 +268,8 @@ class Workload:
         proofs = []
         for _ in range(5):
             source = self.random.choice([chain for chain in self.funded_chains if chain != destination])
-            outputs = [self._build_output(source, MANUAL)._replace(destination=destination) for _ in range(1000)]
+            outputs = [self._build_uncertain_output(source, MANUAL) for _ in range(1000)]
+            outputs = [output._replace(destination=destination) for output in outputs]
             exits = await self._submit_until_final(
                 self._sign_outputs(self.random.choice(self.wallets), source, outputs)
             )

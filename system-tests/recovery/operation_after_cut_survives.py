@@ -1,6 +1,6 @@
 """REC-10: an operation that was signed seconds after the cut is paid after the recovery, although nobody sends it again.
 
-The chains seal an epoch every 10 s, as in the brief. One payment opens an epoch, a backup follows, and as soon as that command
+The chains seal an epoch every 10 s. One payment opens an epoch, a backup follows, and as soon as that command
 has ended a second payment joins the same epoch. The aggregator alone then loses its disks. All clocks are right.
 With --control the first payment is left out.
 """

@@ -4,7 +4,7 @@ Order: `deploy backup`, three restarts of the hosts (each raises the Raft term),
 replica of chain 1, a recovery from the network's backup, 20 certified credits, and `restore` of that one replica.
 With --control the replica's backup is taken before `deploy backup` instead.
 With --flush there is no restart, and the replicas flush often, so the backup's flushed state is after the cut.
-With --upgrade the release in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY (0.2.0) runs until just before that `restore`.
+With --upgrade release 0.2.0 runs until just before that `restore`.
 With --upgrade --idle, the chain makes no epoch between the upgrade and that `restore`.
 With --upgrade --in-place, the restored replica is in place at the first start after the upgrade. The group may then stop.
 """
@@ -21,7 +21,7 @@ from harness.protocol import MANUAL, Output, format_address
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 CHAIN = 1
 CREDIT_COUNT = 20
@@ -39,7 +39,7 @@ def write_until_flushed(network: Deployment):
 def test_restore(network: Deployment) -> Verdict:
     has_flushes = "--flush" in sys.argv
     if "--upgrade" in sys.argv:
-        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+        network.binary = get_released_binary("0.2.0")
     network.create(settings=FLUSH_SETTINGS if has_flushes else "")
     config = tomllib.loads(network.get_node(f"chain-{CHAIN}-replica-0").config_file.read_text())
     index = config["chain"]["replication"]["preferred_leader"]

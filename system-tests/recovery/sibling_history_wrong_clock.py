@@ -19,7 +19,7 @@ from harness.preload import build_preload_library
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 CHAIN, LOST_COUNT, KEPT_COUNT, OFFSET_SECONDS = 1, 20, 5, 3600
 IS_ONE_DISK = "--one-disk" in sys.argv
@@ -44,7 +44,7 @@ def test_late_return(network: Deployment) -> Verdict:
     offsets, offset_seconds = install_clock_offsets(network), 0 if IS_CONTROL else OFFSET_SECONDS
     returning_hosts = HOSTS[:1] if IS_ONE_DISK else HOSTS[:2]
     if "--two-recoveries" not in sys.argv:
-        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+        network.binary = get_released_binary("0.2.0")
     network.create()
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     network.binary = get_binary()

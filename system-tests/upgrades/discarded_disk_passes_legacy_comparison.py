@@ -12,7 +12,7 @@ import time
 from harness.deployment import INITIAL_BALANCE, Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def check_aggregator(network: Deployment):
@@ -40,7 +40,7 @@ def test_upgrade(network: Deployment) -> Verdict:
         network.restart_hosts(signal_number=signal.SIGKILL)
         network.run_checked("deploy", "wait")
 
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create()
     network.send_transfers(0, 1, 3)
     network.run_checked("deploy", "backup", "--output-directory", "backup")

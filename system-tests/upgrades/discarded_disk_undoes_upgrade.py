@@ -15,13 +15,13 @@ from harness.deployment import INITIAL_BALANCE, Deployment
 from harness.hosts import HOSTS
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 LOST_COUNT, KEPT_COUNT, RESTART_COUNT = 20, 5, 4
 
 
 def test_returned_disk(network: Deployment) -> Verdict:
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create()
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     # Each restart raises the term, so the discarded log is the most recent one.

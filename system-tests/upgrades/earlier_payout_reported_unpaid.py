@@ -15,20 +15,20 @@ from harness.protocol import encode_address
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 ROW_COUNT = 3000
 
 
 def test_dry_run(network: Deployment) -> Verdict:
-    network.create()
+    network.create(top_level="protocol_version = 1")
     recipient = network.wallets[1].address
     (network.directory / "rows.csv").write_text(
         "destination,recipient,token,amount\n" + f"1,{recipient},GOLD,1\n" * ROW_COUNT
     )
     arguments = ["transfer", "--network", network.network_id, "--key", "wallet-0.key", "--chain", "0"]
     arguments += ["--file", "rows.csv", "--name", "january"]
-    binary = get_binary() if IS_CONTROL else get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    binary = get_binary() if IS_CONTROL else get_released_binary("0.2.0")
     listener, held_chunks, is_released = socket.create_server(("127.0.0.1", 0)), [], threading.Event()
 
     def forward_bytes(source, target, is_request):

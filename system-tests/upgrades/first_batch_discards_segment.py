@@ -1,6 +1,6 @@
 """P1, REP-6 (a variant of L9): one flipped bit in a segment's obsolete first batch discards all synced batches after it.
 
-The segment is the first after an upgrade from the release in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY, so no earlier one has the salt.
+The segment is the first after an upgrade from release 0.2.0, so no earlier one has the salt.
 The bit is flipped on two replicas, and the third was stopped for the last credit. With --control the bit is in the second batch.
 """
 
@@ -11,7 +11,7 @@ from harness.damage import RECORD_HEADER_BYTES, flip_bit, read_record
 from harness.deployment import INFO_LOG_FILTER, LARGE_BALANCE, Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_released_binary
 
 PADDING_TAG = 3
 
@@ -36,7 +36,7 @@ def list_segments(node):
 
 def test_first_batch(network: Deployment) -> Verdict:
     current_binary = network.binary
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.generate(initial_balance=LARGE_BALANCE, log_filter=INFO_LOG_FILTER)
     network.pin_gateway("gateway-0")
     network.start(is_supervised=False)

@@ -1,6 +1,6 @@
 """OBJ-4, ISO-1, UPG-1: after an upgrade, one claim with an old proof stops its whole chain while the object store is down.
 
-The network first runs the executable in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY (0.2.0). Its checkpoints have no hash row,
+The network first runs release 0.2.0. Its checkpoints have no hash row,
 so a checker's ConfirmCheckpoints needs the store. With --control nobody claims during the store's outage.
 """
 
@@ -10,7 +10,7 @@ from harness.protocol import MANUAL
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 SETTINGS = (
     "[settings.chain]\nseal_delay_ms = 0\n[settings.aggregator.replication]\nflush_interval_bytes = 4096\n"
@@ -20,7 +20,7 @@ SETTINGS = (
 
 def test_old_claim(network: Deployment) -> Verdict:
     store = ObjectStoreMock()
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create(settings=SETTINGS + store.build_topology_table(network.directory, 2))
     network.submit_operation(network.sign_withdrawal(0, 1, 500, MANUAL))["receipt"]
     proof = network.call_checked("GetClaimProof", {"source": 0, "position": 0})["proof"]

@@ -9,11 +9,11 @@ from harness.hosts import HOSTS
 from harness.protocol import MANUAL
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_released_binary
 
 
 def test_listing(network: Deployment) -> Verdict:
-    new_binary, released_binary = network.binary, get_binary("BUTTONWOOD_RELEASED_DIRECTORY")
+    new_binary, released_binary = network.binary, get_released_binary("0.1.0")
     network.binary = released_binary
     network.create(chain_count=3)
     network.send_transfers(0, 1, 1)

@@ -1,17 +1,17 @@
 """UPG-3: release 0.1.0 does not refuse an upgraded data directory. It changes its files, and panics.
 
-After the upgrade, the hosts start with the executable in BUTTONWOOD_RELEASED_DIRECTORY. With --control they were never upgraded.
+After the upgrade, the hosts start with release 0.1.0. With --control they were never upgraded.
 """
 
 from harness.deployment import Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def test_released_node(network: Deployment) -> Verdict:
-    released_binary = network.binary = get_binary("BUTTONWOOD_RELEASED_DIRECTORY")
+    released_binary = network.binary = get_released_binary("0.1.0")
     network.create()
     if not IS_CONTROL:
         network.binary = get_binary()

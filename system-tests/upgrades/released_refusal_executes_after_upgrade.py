@@ -5,12 +5,12 @@ from harness.deployment import Deployment
 from harness.protocol import LOCAL, Output
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def test_refusal(network: Deployment) -> Verdict:
     if not IS_CONTROL:
-        network.binary = get_binary("BUTTONWOOD_RELEASED_DIRECTORY")
+        network.binary = get_released_binary("0.1.0")
     network.create()
     overdraft = network.sign_withdrawal(0, 1, 1_500_000)
     if (result := network.submit_operation(overdraft)).get("error", {}).get("code") != "INSUFFICIENT_BALANCE":

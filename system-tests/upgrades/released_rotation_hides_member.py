@@ -1,6 +1,6 @@
 """OPS-12, UPG-4: after an upgrade, a host that has lost its disk never learns a member that 0.1.0 admitted.
 
-Release 0.1.0 (BUTTONWOOD_RELEASED_DIRECTORY) admits the member and rotates the operator's key, without signing the
+Release 0.1.0 admits the member and rotates the operator's key, without signing the
 records again. With --control the key is not rotated. With --previous the upgrade is to 0.2.0.
 """
 
@@ -12,17 +12,17 @@ from harness.deployment import Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def test_lost_records(network: Deployment) -> Verdict:
-    network.binary = get_binary("BUTTONWOOD_RELEASED_DIRECTORY")
+    network.binary = get_released_binary("0.1.0")
     network.create()
     chain, member_hosts = network.admit_member()
     network.send_transfers(0, chain, 3)
     if not IS_CONTROL:
         network.run_operator("rotate-key", "operator")
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY") if "--previous" in sys.argv else get_binary()
+    network.binary = get_released_binary("0.2.0") if "--previous" in sys.argv else get_binary()
     network.restart_hosts(network.hosts + member_hosts)
     network.run_checked("deploy", "wait")
     network.run_operator("publish")

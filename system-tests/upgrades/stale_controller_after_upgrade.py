@@ -1,6 +1,6 @@
 """OPS-11 (a variant of L4): after an upgrade and a copy of the current bundles, a stale controller stops running nodes.
 
-The earlier release in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY moves the gateways, relayers and checkers away and back. The hosts are
+Release 0.2.0 moves the gateways, relayers and checkers away and back. The hosts are
 upgraded and get the current bundles, and a controller starts on a copy from between the two moves. The control copies no bundle.
 """
 
@@ -11,7 +11,7 @@ import time
 from harness.deployment import Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, format_summary
-from harness.workspace import get_binary
+from harness.workspace import get_released_binary
 
 HOSTS = list("abcdefg")
 POOLS = "checker_count = 2\nrelayer_count = 2\ngateway_count = 2"
@@ -25,7 +25,7 @@ def build_roles(pool_hosts):
 def test_stale_controller_after_upgrade(network: Deployment) -> Verdict:
     network.has_controller = True
     current_binary = network.binary
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create(hosts=HOSTS, top_level=POOLS, host_keys=build_roles("de"))
     network.command_timeout_seconds = 30
     for pool_hosts in ("fg", "de"):

@@ -1,7 +1,7 @@
 """P1, REC-3: two disks that a recovery by 0.2.0 discarded overwrite the third at the first start after the upgrade.
 
 They have later terms, and have purged the log entries that the third could be compared with.
-With --control the recovered disks stay in place. It needs BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY.
+With --control the recovered disks stay in place.
 """
 
 import os
@@ -13,7 +13,7 @@ from harness.hosts import HOSTS
 from harness.protocol import MANUAL, Output, format_address
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 CREDIT_COUNT = 2
 OPERATION_COUNT = 600  # Fills several log segments.
@@ -21,7 +21,7 @@ SETTINGS = "[settings.chain.replication]\nflush_interval_bytes = 1\nmin_flush_in
 
 
 def test_upgrade(network: Deployment) -> Verdict:
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create(settings=SETTINGS)
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     for _ in range(3):

@@ -13,14 +13,14 @@ from harness.hosts import HOSTS
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 TRANSFER_COUNT = 10
 
 
 def test_undone_recovery(network: Deployment) -> Verdict:
     if not IS_CONTROL:
-        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+        network.binary = get_released_binary("0.2.0")
     network.create()
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     network.send_transfers(0, 1, TRANSFER_COUNT)

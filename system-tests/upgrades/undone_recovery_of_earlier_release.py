@@ -18,7 +18,7 @@ from harness.hosts import HOSTS
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 CHAIN_COUNT = 6 if "--no-pause" in sys.argv else 2
 TRANSFER_COUNT = 10
@@ -40,7 +40,7 @@ def list_replicas_named_by_undecided(network: Deployment) -> list[str]:
 
 def test_undone_recovery(network: Deployment) -> Verdict:
     if not IS_CONTROL:
-        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+        network.binary = get_released_binary("0.2.0")
     network.create(chain_count=CHAIN_COUNT)
     network.run_checked("deploy", "backup", "--output-directory", "backup")
     if "--no-pause" not in sys.argv:

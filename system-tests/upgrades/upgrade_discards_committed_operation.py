@@ -15,7 +15,7 @@ from harness.preload import build_preload_library
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 HAS_RIGHT_CLOCKS = "--right-clocks" in sys.argv
 PAUSED_CHAINS, AMOUNT, OFFSET_SECONDS = range(1, 9 if HAS_RIGHT_CLOCKS else 2), 700, 20
@@ -42,7 +42,7 @@ def find_aggregator_leader_host(network: Deployment):
 
 
 def test_upgrade(network: Deployment) -> Verdict:
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     if not HAS_RIGHT_CLOCKS:
         install_clock_files(network)
     network.create(chain_count=1 + len(PAUSED_CHAINS))

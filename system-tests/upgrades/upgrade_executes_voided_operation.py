@@ -16,11 +16,11 @@ from harness.deployment import INITIAL_BALANCE, Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def test_upgrade(network: Deployment) -> Verdict:
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create()
     chain, member_hosts = network.admit_member()
     funding = network.sign_withdrawal(0, chain, 1000)

@@ -1,6 +1,6 @@
 """UPG-2, OPS-7: after an upgrade, `deploy apply` refuses the last applied topology and also the one before it.
 
-The release in BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY applies an edit of a host's `public_address`. The control makes no edit.
+Release 0.2.0 applies an edit of a host's `public_address`. The control makes no edit.
 """
 
 import signal
@@ -8,7 +8,7 @@ import signal
 from harness.deployment import Deployment
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, format_summary
-from harness.workspace import describe_error, get_binary
+from harness.workspace import describe_error, get_released_binary
 
 HOSTS = ["a", "b", "c"]
 
@@ -16,7 +16,7 @@ HOSTS = ["a", "b", "c"]
 def test_upgrade_refuses_every_topology(network: Deployment) -> Verdict:
     network.has_controller = True
     current_binary = network.binary
-    network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+    network.binary = get_released_binary("0.2.0")
     network.create(hosts=HOSTS)
     network.command_timeout_seconds = 30
     edited_keys = {} if IS_CONTROL else {"a": {"public_address": "api.example"}}

@@ -15,7 +15,7 @@ from harness.deployment import INITIAL_BALANCE, Deployment
 from harness.protocol import AUTOMATIC, Output, format_address
 from harness.runner import run_test
 from harness.verdict import IS_CONTROL, Verdict, log
-from harness.workspace import get_binary
+from harness.workspace import get_binary, get_released_binary
 
 
 def send_load(network: Deployment, duration_seconds):
@@ -29,7 +29,7 @@ def send_load(network: Deployment, duration_seconds):
 def test_upgrade(network: Deployment) -> Verdict:
     current_binary, is_recovery = get_binary(), "--recovery" in sys.argv
     if not IS_CONTROL:
-        network.binary = get_binary("BUTTONWOOD_PREVIOUS_BINARY_DIRECTORY")
+        network.binary = get_released_binary("0.2.0")
     network.create()
     network.send_transfers(0, 1, 3)
     network.stop_hosts(["host-2"], signal.SIGKILL)

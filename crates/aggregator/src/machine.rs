@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::{Genesis, NetworkId, PublicKey};
+use buttonwood_protocol::{Genesis, NetworkId, PublicKey, RegistryChange, RegistryVersion};
 use buttonwood_replication::{AppliedMark, CheckpointMark, StateMachine};
 use buttonwood_runtime::{BoxFuture, Host};
 use buttonwood_storage::Store;
@@ -144,6 +144,14 @@ impl StateMachine for Machine {
         key: PublicKey,
     ) -> BoxFuture<'static, bool> {
         Box::pin(std::future::ready(self.state.get_registry().get_aggregator_key().0 == key))
+    }
+
+    fn shows_aggregator_key(command: &[u8], _: NetworkId, key: PublicKey) -> bool {
+        if RecoveryCommand::from_bytes(command).is_some() {
+            return Self::find_next_aggregator_key(command) == Some(key);
+        }
+        let entry = Proposal::from_bytes(command, RegistryVersion(0)).registry_entry;
+        entry.is_some_and(|it| it.update.change == RegistryChange::RotateAggregatorKey { key })
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::aggregator::{ACTIVITY_WINDOW_SECONDS, ChainStatus, NetworkStatus};
 use buttonwood_messages::chain::ReplicaStatus;
-use buttonwood_messages::health::{DeliverySurvey, MAX_HEALTHY_LAG_MS, NetworkProblem};
+use buttonwood_messages::health::{
+    ArchiveHealth, DeliverySurvey, MAX_HEALTHY_LAG_MS, NetworkProblem,
+};
 use buttonwood_protocol::ChainId;
 
 /// A chain is at its quota while its bucket is less than one part in this many full.
@@ -19,6 +21,8 @@ pub struct NetworkHealth {
     pub status: NetworkStatus,
     pub replicas: BTreeMap<ChainId, ReplicaReports>,
     pub survey: DeliverySurvey,
+    /// `None` without an archiver, or if it was not asked.
+    pub archive: Option<ArchiveHealth>,
 }
 
 /// The most severe first.
@@ -61,7 +65,7 @@ impl ProblemKind {
 
 impl From<NetworkStatus> for NetworkHealth {
     fn from(status: NetworkStatus) -> Self {
-        Self { status, replicas: BTreeMap::new(), survey: DeliverySurvey::default() }
+        Self { status, replicas: BTreeMap::new(), survey: DeliverySurvey::default(), archive: None }
     }
 }
 

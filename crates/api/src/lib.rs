@@ -16,6 +16,7 @@ pub mod returns;
 mod statement;
 mod transfer_status;
 mod wallet_record;
+mod wallet_signature;
 
 pub use api_key::{ApiKey, ApiKeyEntry, KeyScope, parse_api_keys};
 pub use error::{convert_connect_error, read_connect_error, to_connect_error};

@@ -44,7 +44,7 @@ pub struct NetworkInfo {
 
 impl proto::GetNetworkInfoResponse {
     pub fn new(
-        genesis: &Genesis,
+        genesis: Option<&Genesis>,
         registry: &Registry,
         checkpoint: Option<&SignedCheckpoint>,
         nodes: Vec<(NodeId, String)>,
@@ -70,7 +70,7 @@ impl proto::GetNetworkInfoResponse {
             checkpoint: checkpoint.map(|signed| proto::Checkpoint::from(&signed.checkpoint)).into(),
             nodes: nodes.into_iter().map(describe_node).collect(),
             listed_tokens: registry.iterate_token_listings().map(describe_listing).collect(),
-            encoded_genesis: encode_field(genesis),
+            encoded_genesis: genesis.map(encode_field).unwrap_or_default(),
             encoded_registry_entries: entries.iter().map(encode_field).collect(),
             encoded_checkpoint: checkpoint.map(encode_field).unwrap_or_default(),
         }
@@ -81,12 +81,23 @@ impl TryFrom<proto::GetNetworkInfoResponse> for NetworkInfo {
     type Error = ApiError;
 
     fn try_from(response: proto::GetNetworkInfoResponse) -> Result<Self, ApiError> {
+        let genesis = decode_field("encoded_genesis", &response.encoded_genesis)?;
+        Self::from_response(response, genesis)
+    }
+}
+
+impl NetworkInfo {
+    /// Ignores the response's own genesis, which the answer to a refresh lacks.
+    pub fn from_response(
+        response: proto::GetNetworkInfoResponse,
+        genesis: Arc<Genesis>,
+    ) -> Result<Self, ApiError> {
         let entries = response.encoded_registry_entries.iter();
         let entries = entries.map(|entry| decode_field("encoded_registry_entries", entry));
         let nodes = response.nodes.into_iter();
         let nodes = nodes.map(|node| parse_text("node", &node.node).map(|id| (id, node.address)));
         Ok(Self {
-            genesis: decode_field("encoded_genesis", &response.encoded_genesis)?,
+            genesis,
             registry_entries: entries.collect::<Result<_, _>>()?,
             checkpoint: decode_optional_field("encoded_checkpoint", &response.encoded_checkpoint)?,
             nodes: nodes.collect::<Result<_, _>>()?,

@@ -6,7 +6,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::{ChainStatus, NetworkStatus, TransferCounts};
 use buttonwood_messages::chain::ReplicaStatus;
 use buttonwood_messages::health::{
-    DeliverySurvey, NetworkProblem, NetworkProblemKind, UndeliveredExit,
+    ArchiveHealth, CutAge, DeliverySurvey, NetworkProblem, NetworkProblemKind, UndeliveredExit,
 };
 use buttonwood_protocol::{ChainId, Height, Position, Quota};
 
@@ -104,6 +104,27 @@ fn parse_undelivered_exit(exit: proto::UndeliveredExit) -> Result<UndeliveredExi
     })
 }
 
+fn describe_archive(archive: &ArchiveHealth) -> proto::ArchiveHealth {
+    proto::ArchiveHealth {
+        cut_sequence: archive.cut.map(|cut| cut.sequence),
+        cut_time_ms: archive.cut.map(|cut| cut.time_ms),
+        cut_age_ms: archive.cut.map(|cut| cut.age_ms),
+        missing_chains: archive.missing_chains.iter().map(|chain| chain.0).collect(),
+        complete_cut_age_ms: archive.complete_cut_age_ms,
+        problem: archive.problem.clone(),
+    }
+}
+
+fn parse_archive(archive: proto::ArchiveHealth) -> ArchiveHealth {
+    let cut = archive.cut_sequence.zip(archive.cut_time_ms).zip(archive.cut_age_ms);
+    ArchiveHealth {
+        cut: cut.map(|((sequence, time_ms), age_ms)| CutAge { sequence, time_ms, age_ms }),
+        missing_chains: archive.missing_chains.into_iter().map(ChainId).collect(),
+        complete_cut_age_ms: archive.complete_cut_age_ms,
+        problem: archive.problem,
+    }
+}
+
 /// Returns `None` for a problem that [`NetworkHealth`] derives from the survey.
 fn parse_aggregator_problem(problem: proto::NetworkProblem) -> Option<NetworkProblem> {
     match problem.kind.parse().unwrap_or(NetworkProblemKind::Other) {
@@ -139,6 +160,7 @@ impl From<&NetworkHealth> for proto::GetNetworkStatusResponse {
             unreachable_chains: list_ids(&survey.unreachable_chains),
             chains_without_relayer: list_ids(&survey.chains_without_relayer),
             chains_with_failing_store: list_ids(&survey.chains_with_failing_store),
+            archive: health.archive.as_ref().map(describe_archive).into(),
         }
     }
 }
@@ -165,7 +187,13 @@ impl TryFrom<proto::GetNetworkStatusResponse> for NetworkHealth {
             chains_without_relayer: list_chains(response.chains_without_relayer),
             chains_with_failing_store: list_chains(response.chains_with_failing_store),
         };
-        Ok(Self { status: NetworkStatus { checkpoint, chains, problems }, replicas, survey })
+        let archive = response.archive.into_option().map(parse_archive);
+        Ok(Self {
+            status: NetworkStatus { checkpoint, chains, problems },
+            replicas,
+            survey,
+            archive,
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use buffa::EnumValue;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::limits::{MAX_RECORD_CHANGES, MAX_WITHDRAWAL_OUTPUTS};
 use buttonwood_protocol::{
-    Action, ClaimMode, Operation, Output, Signature, SignedOperation, TokenOperation, WalletKey,
+    Action, ClaimMode, Operation, Output, OutputTerms, SignedOperation, TokenOperation,
 };
 
 use crate::field::{
@@ -14,6 +14,7 @@ use crate::field::{
 use crate::proto;
 use crate::returns::{describe_wallet_state, parse_output_terms, parse_wallet_state};
 use crate::wallet_record::{describe_guard, parse_guard};
+use crate::wallet_signature::{describe_signature, parse_signature};
 
 pub(crate) fn describe_claim_mode(claim_mode: ClaimMode) -> EnumValue<proto::ClaimMode> {
     match claim_mode {
@@ -40,17 +41,6 @@ fn parse_output(output: &proto::Output) -> Result<Output, ApiError> {
         reference: parse_reference("reference", &output.reference)?,
         terms: parse_output_terms(output)?,
     })
-}
-
-fn parse_signature(
-    signature: Option<&proto::WalletSignature>,
-) -> Result<(WalletKey, Signature), ApiError> {
-    let signature = require_field("signature", signature)?;
-    if signature.scheme.as_known() != Some(proto::SignatureScheme::SIGNATURE_SCHEME_ED25519) {
-        return Err(refuse_field("signature.scheme", "expected SIGNATURE_SCHEME_ED25519"));
-    }
-    let key = parse_text("signature.public_key", &signature.public_key)?;
-    Ok((WalletKey::Ed25519(key), parse_text("signature.value", &signature.value)?))
 }
 
 /// Parses a request type from the four fields that all operations have, and its own action
@@ -181,6 +171,7 @@ impl From<&Output> for proto::Output {
             reference: describe_reference(output.reference.as_ref()),
             returnable: output.terms.is_returnable(),
             lifetime_seconds: output.terms.get_lifetime_seconds(),
+            sweep: output.terms == OutputTerms::Sweep,
         }
     }
 }
@@ -188,12 +179,7 @@ impl From<&Output> for proto::Output {
 impl From<&SignedOperation> for proto::Operation {
     /// Returns the readable form.
     fn from(signed: &SignedOperation) -> Self {
-        let WalletKey::Ed25519(key) = signed.signer;
-        let signature = proto::WalletSignature {
-            scheme: proto::SignatureScheme::SIGNATURE_SCHEME_ED25519.into(),
-            public_key: key.to_string(),
-            value: signed.signature.to_string(),
-        };
+        let signature = describe_signature(&signed.signer, &signed.signature);
         macro_rules! build_operation {
             ($kind:ident: $type:ident { $($field:ident: $value:expr,)* }) => {{
                 let request = proto::$type {

@@ -15,7 +15,11 @@ pub(crate) fn parse_output_terms(output: &proto::Output) -> Result<OutputTerms, 
     if output.lifetime_seconds.is_some() && !output.returnable {
         return Err(refuse_field("lifetime_seconds", "it needs returnable to be true"));
     }
-    Ok(OutputTerms::new(output.returnable, output.lifetime_seconds))
+    match (output.sweep, output.returnable) {
+        (true, true) => Err(refuse_field("sweep", "it needs returnable to be false")),
+        (true, false) => Ok(OutputTerms::Sweep),
+        (false, _) => Ok(OutputTerms::new(output.returnable, output.lifetime_seconds)),
+    }
 }
 
 /// The enumeration has the protocol's numbers.
@@ -27,6 +31,7 @@ pub(crate) fn describe_terms(terms: PaymentTerms) -> Option<proto::PaymentTerms>
     (terms != PaymentTerms::Final).then(|| proto::PaymentTerms {
         returnable: terms.is_returnable(),
         deadline_ms: terms.get_deadline_ms(),
+        sweep: terms == PaymentTerms::Sweep,
         original_position: terms.get_origin().map(|(position, _)| position.0),
         return_reason: terms.get_origin().map(|(_, it)| describe_reason(it)).unwrap_or_default(),
     })
@@ -37,6 +42,7 @@ pub(crate) fn parse_terms(terms: Option<&proto::PaymentTerms>) -> Result<Payment
     let reason =
         ReturnReason::ALL.into_iter().find(|it| describe_reason(*it) == terms.return_reason);
     Ok(match (terms.returnable, terms.deadline_ms, terms.original_position.zip(reason)) {
+        (false, None, None) if terms.sweep => PaymentTerms::Sweep,
         (true, None, None) => PaymentTerms::Returnable,
         (true, Some(time_ms), None) => PaymentTerms::Deadline { deadline_ms: Unaligned(time_ms) },
         (false, None, Some((position, reason))) => {
@@ -45,7 +51,7 @@ pub(crate) fn parse_terms(terms: Option<&proto::PaymentTerms>) -> Result<Payment
         _ => {
             return Err(refuse_field(
                 "terms",
-                "expected those of a returnable exit or of a return",
+                "expected those of a returnable exit, a return or a sweep",
             ));
         }
     })

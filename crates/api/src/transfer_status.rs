@@ -1,5 +1,6 @@
 //! The status of a transfer: its stage, what it waits for, and the messages that carry both.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
 
@@ -30,16 +31,44 @@ pub struct TransferQuery {
 }
 
 /// Ordered by progress. `Expired` follows only `Unknown`, and is final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+///
+/// The benchmark's history stores a variant's index, so a new one goes at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Stage {
     Unknown,
     Expired,
     Committed,
     ExitCertified,
     ClaimCommitted,
+    Settled,
     /// Final. It precedes `Settled`, so a transfer is settled only if every output is.
     Returned,
-    Settled,
+}
+
+impl Stage {
+    fn get_progress_rank(self) -> u8 {
+        match self {
+            Self::Unknown => 0,
+            Self::Expired => 1,
+            Self::Committed => 2,
+            Self::ExitCertified => 3,
+            Self::ClaimCommitted => 4,
+            Self::Returned => 5,
+            Self::Settled => 6,
+        }
+    }
+}
+
+impl Ord for Stage {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_progress_rank().cmp(&other.get_progress_rank())
+    }
+}
+
+impl PartialOrd for Stage {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +112,7 @@ pub enum ClaimWait {
     ClosedDestination,
     /// The destination did not answer, and may have claimed the exit already.
     UnansweredDestination,
-    /// Nothing: the destination has returned the exit. Only a listing has this.
+    /// Nothing: the exit is returned or refunded. Only a listing has this.
     Returned,
 }
 

@@ -3,7 +3,7 @@
 use buttonwood_api::{ClaimWait, OutputStatus, proto, read_connect_error, to_connect_error};
 use buttonwood_messages::chain::{ExitStatus, PolicyHold};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::testing::{TOKEN, derive_key};
+use buttonwood_protocol::testing::{Scheme, TOKEN, TestWallet, derive_key};
 use buttonwood_protocol::*;
 use serde_json::{Value, json};
 
@@ -66,6 +66,19 @@ fn every_operation_survives_json_and_its_encoded_form() {
 }
 
 #[test]
+fn every_scheme_survives_json() {
+    for scheme in Scheme::ALL {
+        let ([SignedOperation { operation, .. }, ..], key) =
+            (list_operations(), derive_key("wallet", 0));
+        let signed = TestWallet::new(scheme, key).sign_operation(NetworkId([2; 32]), operation);
+        let mut json = to_json(&signed);
+        assert_eq!(parse_json(json.clone()), Ok(signed));
+        json["withdraw"]["signature"]["value"] = json!("00");
+        assert!(parse_json(json).unwrap_err().message.starts_with("signature.value: "));
+    }
+}
+
+#[test]
 fn every_missing_field_is_refused_by_name() {
     for complete in list_operations().iter().map(to_json) {
         for (parent, key) in list_fields(&complete, "") {
@@ -108,7 +121,7 @@ fn malformed_values_get_their_code_and_field_name() {
         ("/outputs/0/claimMode", json!(7), InvalidArgument, "outputs[0].claim_mode"),
         ("/outputs", json!(vec![json!({}); 1_001]), RequestTooLarge, "outputs"),
         ("/transferId", json!("0101"), InvalidArgument, "transfer_id"),
-        ("/signature/scheme", json!(2), InvalidArgument, "signature.scheme"),
+        ("/signature/scheme", json!(5), InvalidArgument, "signature.scheme"),
         ("/signature/publicKey", json!("zz"), InvalidArgument, "signature.public_key"),
         ("/signature/value", json!("00"), InvalidArgument, "signature.value"),
     ];

@@ -40,6 +40,7 @@ pub fn start(context: NodeContext, settings: ArchiverSettings) -> Option<Arc<dyn
     let store = ArchiveStore::new(host.get_object_store()?.clone(), network);
     let board = Arc::new(StatusBoard::new(host));
     tokio::spawn(board.clone().serve_status(&context.endpoint));
+    tokio::spawn(board.clone().serve_health(&context.endpoint));
     tokio::spawn(session::run_sessions(context, settings, store, board.clone()));
     Some(board)
 }

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use crate::catalog::{ArchivedCut, Base, Catalog};
-use crate::format::{BASE_DIRECTORY, BasePart, PartName, decode_record, format_log_name};
+use crate::format::{BASE_DIRECTORY, BasePart, PartName, Section, decode_record, format_log_name};
 use crate::store::{ArchiveError, ArchiveStore, LoadedCatalog, MAX_RECORD_BYTES};
 
 const MAX_CONCURRENT_BASES: usize = 16;
@@ -207,21 +207,10 @@ impl ArchiveReader {
         bases: &BTreeMap<GroupId, Base>,
     ) -> Result<Vec<Option<(GroupId, Bytes)>>, ArchiveError> {
         let (header, record_length) = self.store.read_log_header(number).await?;
-        let sections =
-            Vec::from_iter(header.locate_sections(record_length).filter(|(section, _)| {
-                let base = bases.get(&section.group);
-                base.is_some_and(|base| {
-                    base.run_id == section.run_id && base.first_object <= number
-                })
-            }));
-        let (Some((_, first)), Some((_, last))) = (sections.first(), sections.last()) else {
-            return Ok(Vec::new());
+        let is_needed = |section: &Section| {
+            let base = bases.get(&section.group);
+            base.is_some_and(|base| base.run_id == section.run_id && base.first_object <= number)
         };
-        let bytes = self.store.read_range(&format_log_name(number), first.start..last.end).await?;
-        Ok(Vec::from_iter(sections.iter().map(|(section, range)| {
-            let bytes = bytes
-                .slice((range.start - first.start) as usize..(range.end - first.start) as usize);
-            section.has_contents(&bytes).then_some((section.group, bytes))
-        })))
+        self.store.read_sections(&header, record_length, is_needed).await
     }
 }

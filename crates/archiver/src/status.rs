@@ -1,9 +1,10 @@
-//! What the archiver reports: its status for the operator, and its metrics.
+//! What the archiver reports: its status for the operator and the gateways, and its metrics.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use buttonwood_messages::health::{ArchiveHealth, ArchiveHealthService, CutAge};
 use buttonwood_metrics::{Counter, Monitored, Scrape};
 use buttonwood_protocol::NodeId;
 use buttonwood_runtime::{BoxFuture, Host};
@@ -28,6 +29,22 @@ pub struct ArchiveStatus {
     pub write_error: Option<String>,
     /// Why the latest attempt to delete expired objects has failed.
     pub expiry_error: Option<String>,
+}
+
+impl From<ArchiveStatus> for ArchiveHealth {
+    fn from(status: ArchiveStatus) -> Self {
+        let compute_age_ms = |time_ms| status.time_ms.saturating_sub(time_ms);
+        Self {
+            cut: status.cut.as_ref().map(|&ArchivedCut { sequence, time_ms, .. }| CutAge {
+                sequence,
+                time_ms,
+                age_ms: compute_age_ms(time_ms),
+            }),
+            complete_cut_age_ms: status.complete_cut_time_ms.map(compute_age_ms),
+            missing_chains: status.cut.map(|cut| cut.missing_chains).unwrap_or_default(),
+            problem: status.write_error.or(status.expiry_error),
+        }
+    }
 }
 
 struct StatusService;
@@ -102,6 +119,15 @@ impl StatusBoard {
 
     fn get_status(&self) -> ArchiveStatus {
         ArchiveStatus { time_ms: self.host.get_unix_time_ms(), ..self.status.lock().clone() }
+    }
+
+    /// Every client may read this, so it leaves out the store's error, which can name its address.
+    pub fn serve_health(self: Arc<Self>, endpoint: &Endpoint) -> impl Future<Output = ()> + use<> {
+        serve_rpc::<ArchiveHealthService>(endpoint, move |_, ()| {
+            let health = ArchiveHealth::from(self.get_status());
+            let problem = health.problem.map(|_| "the object store fails".to_owned());
+            std::future::ready(ArchiveHealth { problem, ..health })
+        })
     }
 
     pub fn serve_status(self: Arc<Self>, endpoint: &Endpoint) -> impl Future<Output = ()> + use<> {

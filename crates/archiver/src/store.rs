@@ -6,15 +6,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::NetworkId;
+use buttonwood_protocol::{GroupId, NetworkId};
 use buttonwood_runtime::ObjectStore;
 use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::format::{
-    LOG_DIRECTORY, LogHeader, PREFIX_BYTES, decode_record, format_log_name, parse_log_name,
-    read_record_length,
+    LOG_DIRECTORY, LogHeader, PREFIX_BYTES, Section, decode_record, format_log_name,
+    parse_log_name, read_record_length,
 };
 
 const PROBE_DIRECTORY: &str = "probe";
@@ -142,6 +142,38 @@ impl ArchiveStore {
         }
     }
 
+    /// Returns the sections for which `is_needed` holds, with `None` for a damaged one.
+    pub async fn read_sections(
+        &self,
+        header: &LogHeader,
+        record_length: u64,
+        is_needed: impl Fn(&Section) -> bool,
+    ) -> Result<Vec<Option<(GroupId, Bytes)>>, ArchiveError> {
+        let sections = header.locate_sections(record_length);
+        let sections = Vec::from_iter(sections.filter(|(section, _)| is_needed(section)));
+        let (Some((_, first)), Some((_, last))) = (sections.first(), sections.last()) else {
+            return Ok(Vec::new());
+        };
+        let bytes = self.read_range(&format_log_name(header.number), first.start..last.end).await?;
+        Ok(Vec::from_iter(sections.iter().map(|(section, range)| {
+            let bytes = bytes
+                .slice((range.start - first.start) as usize..(range.end - first.start) as usize);
+            section.has_contents(&bytes).then_some((section.group, bytes))
+        })))
+    }
+
+    /// With `is_unconfirmed`, a damaged section counts as damage of the header, whose catalog relies on it.
+    async fn read_catalog_object(
+        &self,
+        number: u64,
+        is_unconfirmed: bool,
+    ) -> Result<LogHeader, ArchiveError> {
+        let (header, record_length) = self.read_log_header(number).await?;
+        let sections = self.read_sections(&header, record_length, |_| is_unconfirmed).await?;
+        let is_intact = !sections.contains(&None);
+        is_intact.then_some(header).ok_or_else(|| ArchiveError::Damaged(format_log_name(number)))
+    }
+
     /// As [`Self::load_catalog`], for a writer. Its next object replaces the catalog, so a store that only
     /// misreads or hides objects for a while must not pass for one that has lost them.
     pub async fn load_confirmed_catalog(&self, random: u64) -> Result<LoadedCatalog, ArchiveError> {
@@ -175,14 +207,17 @@ impl ArchiveStore {
         let next_object = numbers.last().map_or(0, |number| number + 1);
         let (mut headers, mut failure_count) = (Vec::new(), 0);
         for &number in numbers.iter().rev() {
-            let header = match ignore_damage(self.read_log_header(number).await) {
+            // The writer of an intact object has read back each earlier one on which its catalog relies.
+            let is_unconfirmed = headers.is_empty();
+            let header = match ignore_damage(self.read_catalog_object(number, is_unconfirmed).await)
+            {
                 Err(ArchiveError::Unavailable { .. }) if failure_count < MAX_UNREADABLE_OBJECTS => {
                     failure_count += 1;
                     None
                 }
                 result => result?,
             };
-            let Some((header, _)) = header else { continue };
+            let Some(header) = header else { continue };
             headers.push((number, header.catalog));
             if !header.has_whole_catalog {
                 continue;
@@ -262,5 +297,24 @@ mod tests {
         }
         let loaded = store.load_confirmed_catalog(7).await.unwrap();
         assert_eq!((loaded.catalog_object, loaded.next_object, loaded.has_gap), (Some(0), 3, true));
+    }
+
+    #[tokio::test]
+    async fn the_catalog_of_a_last_object_with_a_damaged_section_is_not_believed() {
+        let (network, entries) = (NetworkId([1; 32]), [7; 16]);
+        let store = ArchiveStore::new(Arc::new(SimulatedObjectStore::default()), network);
+        for (number, stored_entries) in (0..).zip([&entries[..], &[8; 16], &entries[1..]]) {
+            let header = LogHeader {
+                network,
+                number,
+                has_whole_catalog: true,
+                catalog: Catalog::default(),
+                sections: vec![Section::new(GroupId::Aggregator, 1, &entries)],
+            };
+            let bytes = [&encode_record(&header), stored_entries].concat();
+            store.write_object(&format_log_name(number), bytes.into()).await.unwrap();
+            let loaded = store.load_confirmed_catalog(7).await.unwrap();
+            assert_eq!((loaded.catalog_object, loaded.next_object), (Some(0), number + 1));
+        }
     }
 }

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
 use crate::epoch_check::{CheckResult, CheckedEpoch, EpochChecker};
+use crate::flows::Reversals;
 use crate::tables::{self, CreditGroup, EpochHashes};
 use crate::wallets::{BalanceKey, Wallets};
 use crate::{
@@ -188,7 +189,9 @@ impl Auditor {
             checked.credits.iter().map(|it| (it.payment.recipient, it.payment.token)),
         );
         for (signed, &sender) in epoch.record.operations.iter().zip(&checked.senders) {
-            keys.extend(signed.operation.get_outputs().iter().map(|output| (sender, output.token)));
+            keys.extend(
+                signed.operation.get_outputs().iter().map(|it| (it.get_payer(sender), it.token)),
+            );
             if let Action::Transfer { recipient, token, .. }
             | Action::TransferWithReference { recipient, token, .. } = signed.operation.action
             {
@@ -254,6 +257,9 @@ impl Auditor {
         if let Some(store) = &mut self.ledger.state.store {
             let (height, header_hash) = (header.height, header.compute_hash());
             tables::put_epoch_hashes(store, height, &EpochHashes { header_hash, content_hash });
+            if checked.reversals != Reversals::default() {
+                tables::put_reversals(store, height, &checked.reversals);
+            }
             for (index, (source, flows)) in (0..).zip(checked.credit_flows) {
                 let group = CreditGroup {
                     source: source.chain,

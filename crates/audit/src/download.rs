@@ -104,7 +104,7 @@ impl<'a> Download<'a> {
     }
 
     /// Returns no epochs after the last.
-    async fn fetch_epochs(&mut self) -> Result<Vec<CertifiedEpoch>, ApiError> {
+    pub async fn fetch_epochs(&mut self) -> Result<Vec<CertifiedEpoch>, ApiError> {
         let max_count = self.last_height.0 - self.fetched_height.0;
         let max_count = u32::try_from(max_count).unwrap_or(u32::MAX);
         if max_count == 0 {
@@ -125,10 +125,16 @@ fn remove_later_proofs(epoch: &mut CertifiedEpoch, registry: &Registry) {
     if !registry.is_checkpoint_key_retired(inclusion.get_checkpoint().sequence) {
         inclusion.retirement_proof.clear();
     }
-    // A witness's checkpoints ascend by sequence, so those of earlier keys come first.
-    let sequences = witness.input.claims.iter().map(|claims| claims.checkpoint.checkpoint.sequence);
-    let count = sequences.filter(|sequence| registry.is_checkpoint_key_retired(*sequence)).count();
-    witness.retirement_proofs.truncate(count);
+    // The server's registry has retired the keys of the lowest sequences, and each of those has a proof.
+    let sequences =
+        Vec::from_iter(witness.input.iterate_checkpoints().map(|it| it.checkpoint.sequence));
+    let mut sorted = sequences.clone();
+    sorted.sort_unstable();
+    let first_unproven = sorted.get(witness.retirement_proofs.len());
+    let mut proven = sequences.iter().filter(|it| first_unproven.is_none_or(|first| *it < first));
+    witness
+        .retirement_proofs
+        .retain(|_| proven.next().is_some_and(|it| registry.is_checkpoint_key_retired(*it)));
 }
 
 /// Audits `chain` up to its latest certified epoch. `observe_epoch` sees each verified epoch in order.

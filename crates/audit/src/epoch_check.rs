@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex, Weak};
 
 use buttonwood_protocol::{
     Address, CertifiedEpoch, CheckpointCache, EpochRecord, Exit, ExitSummary, LedgerBatch,
-    NetworkId, OutflowLevel, Registry, SignedOperation, TokenId, measure_encoding,
+    NetworkId, OutflowLevel, Refund, Registry, SignedOperation, TokenId, measure_encoding,
     verify_signatures, verify_witness_cached,
 };
 use rayon::prelude::*;
 
-use crate::flows::{Flows, sum_exits};
+use crate::flows::{Flows, Reversals, sum_exits};
 use crate::{EpochFault, EpochStatistics, Flow};
 
 /// Large enough to reach the speed of batch verification, small enough to share out a big epoch.
@@ -26,6 +26,7 @@ pub(crate) struct CheckedEpoch {
     pub senders: Vec<Address>,
     pub outflow_levels: Vec<(TokenId, OutflowLevel)>,
     pub exit_flows: Flows,
+    pub reversals: Reversals,
     /// The claims under each epoch of a source. A returned one counts, as its derived exit does.
     pub credit_flows: Vec<(ExitSummary, BTreeMap<TokenId, Flow>)>,
 }
@@ -93,7 +94,7 @@ fn check_epoch(
         let validated = signed
             .operation
             .validate(header.chain, chain_count)
-            .and_then(|()| registry.check_upgrades(&signed.operation, header.registry_version));
+            .and_then(|()| registry.check_upgrades(signed, header.registry_version));
         validated.map_err(|cause| EpochFault::InvalidOperation { index, cause })?;
     }
     let batch = LedgerBatch::new(operations, header.timestamp_ms);
@@ -116,7 +117,15 @@ fn check_epoch(
         let credits = remaining.split_off(..claims.exits.len()).expect("each claim is a credit");
         (claims.source, sum_exits(credits, |exit| exit.payment.token))
     }));
+    let returned =
+        Vec::from_iter(executed.returns.iter().map(|it| executed.credits[it.claim_index as usize]));
+    let refunded =
+        Vec::from_iter(witness.input.extension.refunds.iter().flat_map(Refund::iterate_exits));
     Ok(CheckedEpoch {
+        reversals: Reversals {
+            returns: sum_exits(&returned, |exit| (exit.source, exit.payment.token)),
+            refunds: sum_exits(&refunded, |exit| (exit.destination, exit.payment.token)),
+        },
         statistics: measure_epoch(epoch),
         senders: operations.iter().map(SignedOperation::compute_sender).collect(),
         exit_flows: sum_exits(&executed.exits, |exit| (exit.destination, exit.payment.token)),
@@ -128,10 +137,15 @@ fn check_epoch(
 
 fn find_invalid_signature(operations: &[SignedOperation], network: NetworkId) -> Option<usize> {
     operations.par_chunks(SIGNATURE_BATCH_SIZE).enumerate().find_map_first(|(number, batch)| {
-        let checks = Vec::from_iter(batch.iter().map(|signed| signed.build_check(network)));
+        let checks =
+            Vec::from_iter(batch.iter().filter_map(|signed| signed.build_ed25519_check(network)));
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).expect("the operating system provides random bytes");
-        let offset = verify_signatures(&checks, seed).iter().position(|is_valid| !is_valid)?;
+        let mut batch_results = verify_signatures(&checks, seed).into_iter();
+        let offset = batch.iter().position(|signed| match signed.get_ed25519_parts() {
+            Some(_) => batch_results.next() != Some(true),
+            None => signed.verify_signature(network).is_err(),
+        })?;
         Some(number * SIGNATURE_BATCH_SIZE + offset)
     })
 }

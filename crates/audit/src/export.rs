@@ -106,7 +106,7 @@ impl<W: Write> ExportWriter<W> {
         self.output.flush().map(|()| self.output)
     }
 
-    fn write_frame(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub(crate) fn write_frame(&mut self, bytes: &[u8]) -> io::Result<()> {
         let length = u32::try_from(bytes.len()).map_err(io::Error::other)?;
         self.output.write_all(&length.to_le_bytes())?;
         self.output.write_all(bytes)?;
@@ -148,7 +148,7 @@ impl Frame {
             .ok_or(FrameFault::ChecksumMismatch)
     }
 
-    fn decode_value<T: BorshDeserialize>(frame: Option<Self>) -> Result<T, FrameFault> {
+    pub fn decode_value<T: BorshDeserialize>(frame: Option<Self>) -> Result<T, FrameFault> {
         let frame = frame.ok_or(FrameFault::Truncated)?;
         decode(frame.verify_checksum()?).map_err(FrameFault::Malformed)
     }

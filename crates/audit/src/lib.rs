@@ -14,6 +14,7 @@ mod flows;
 mod known_rotations;
 mod partial_export;
 mod reconciliation;
+mod retirement_file;
 mod saved_audit;
 mod summary;
 mod tables;
@@ -32,6 +33,9 @@ pub use known_rotations::KnownRotations;
 pub use partial_export::PartialExport;
 pub use reconciliation::{
     Reconciliation, RouteReport, SupplyReport, Verdict, reconcile_chains, reconcile_with_unstarted,
+};
+pub use retirement_file::{
+    RETIREMENT_MAGIC, RetirementBuilder, RetirementFile, RetirementFileError,
 };
 pub use saved_audit::{SavedAudit, list_saved_chains};
 pub use summary::{AuditSummary, AuditTotals, Holdings};

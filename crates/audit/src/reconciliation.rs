@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use buttonwood_protocol::{ChainId, Height, Registry, RegistryVersion, TokenId};
 use rayon::prelude::*;
 
-use crate::flows::widen_amount;
-use crate::saved_audit::is_closed_since;
+use crate::flows::{Flows, Reversals, widen_amount};
+
 use crate::summary::find_registry_fork;
 use crate::{AuditError, Flow, SavedAudit, Total, tables};
 
@@ -36,18 +36,24 @@ pub struct RouteReport {
     pub unmatched: Flow,
     /// Credits under another header than the source's audit has at that height.
     pub conflicting: Flow,
+    /// The part of the three above that the destination has returned.
+    pub returned: Flow,
+    /// The exits that the source has refunded.
+    pub refunded: Flow,
 }
 
 impl RouteReport {
-    /// Returns the audited exits that the destination has not credited, if both ends are audited.
+    /// Returns the audited exits that are not credited, returned or refunded, if both ends are audited.
     pub fn compute_in_flight(&self) -> Option<Total> {
         let exits = self.exits.filter(|_| self.is_destination_audited)?;
-        Some(exits.amount - self.matched.amount)
+        Some(exits.amount - self.matched.amount - self.refunded.amount)
     }
 
     pub fn compute_verdict(&self) -> Verdict {
         let exits = self.exits.unwrap_or_default();
-        let is_overdrawn = self.matched.count > exits.count || self.matched.amount > exits.amount;
+        let mut settled = self.matched;
+        settled += self.refunded;
+        let is_overdrawn = settled.count > exits.count || settled.amount > exits.amount;
         if is_overdrawn || self.conflicting.count > 0 {
             Verdict::Discrepancy
         } else if self.unmatched.count > 0
@@ -70,6 +76,13 @@ pub struct SupplyReport {
     pub in_flight: Total,
     pub sent_to_missing: Total,
     pub unmatched: Total,
+    /// What destinations have returned so far. It is no part of the supply.
+    pub returned: Total,
+    /// Likewise what sources have refunded.
+    pub refunded: Total,
+    /// The part of `held`, `in_flight` and `sent_to_missing` that is on a retired chain, or on its way to or
+    /// from one.
+    pub stranded: Total,
 }
 
 impl SupplyReport {
@@ -116,9 +129,9 @@ pub fn reconcile_with_unstarted(
     let registry = merge_registries(audits)?;
     let audits = Audits::from_iter(audits.iter().map(|it| (it.get_summary().header.chain, it)));
     let is_empty = |chain: ChainId| {
-        let is_unstarted = unstarted_chains
-            .iter()
-            .any(|(other, version)| *other == chain && is_closed_since(&registry, chain, *version));
+        let is_unstarted = unstarted_chains.iter().any(|(other, version)| {
+            *other == chain && registry.is_chain_closed_since(chain, *version)
+        });
         let record = registry.get_chain(chain).filter(|_| is_unstarted);
         record.is_some_and(|record| record.admitted_version > RegistryVersion(0))
     };
@@ -141,11 +154,14 @@ pub fn reconcile_with_unstarted(
     let matches =
         audits.par_iter().map(|(chain, audit)| Ok((*chain, match_credits(audit, &audits)?)));
     for (destination, matches) in matches.collect::<Result<Vec<_>, AuditError>>()? {
-        let CreditMatches { routes, forks } = matches;
-        let routes = routes.into_iter();
-        result
-            .routes
-            .extend(routes.map(|((source, token), it)| ((destination, source, token), it)));
+        let CreditMatches { routes, forks, refunds } = matches;
+        for ((source, token), route) in routes {
+            let report = result.routes.entry((destination, source, token)).or_default();
+            *report = RouteReport { refunded: report.refunded, ..route };
+        }
+        for ((retired, token), flow) in refunds {
+            result.routes.entry((retired, destination, token)).or_default().refunded = flow;
+        }
         result.forks.extend(forks.into_iter().map(|(source, it)| ((source, destination), it)));
     }
     result.add_exits(&audits);
@@ -177,6 +193,8 @@ fn merge_registries(audits: &[SavedAudit]) -> Result<Registry, AuditError> {
 struct CreditMatches {
     routes: BTreeMap<(ChainId, TokenId), RouteReport>,
     forks: BTreeMap<ChainId, Height>,
+    /// Of its own exits.
+    refunds: Flows,
 }
 
 fn match_credits(destination: &SavedAudit, audits: &Audits) -> Result<CreditMatches, AuditError> {
@@ -215,6 +233,12 @@ fn match_credits(destination: &SavedAudit, audits: &Audits) -> Result<CreditMatc
             } += flow;
         }
     }
+    let Reversals { returns, refunds } = tables::sum_reversals(destination.get_store())?;
+    for (key, flow) in returns {
+        matches.routes.entry(key).or_default().returned = flow;
+    }
+    credit_count += refunds.values().map(|flow| flow.count).sum::<u64>();
+    matches.refunds = refunds;
     let expected = destination.get_summary().totals.claim_count;
     if credit_count != expected {
         let cause = format!("it holds {credit_count} of {expected} credits");
@@ -275,21 +299,50 @@ impl Reconciliation {
                 let supply = issuer.get_holdings().supplies.get(&token.index);
                 supply.map_or(Total::ZERO, |supply| widen_amount(supply.issued))
             });
-            let [held, in_flight, sent_to_missing, unmatched] = [Total::ZERO; 4];
+            let [held, in_flight, sent_to_missing, unmatched, returned, refunded, stranded] =
+                [Total::ZERO; 7];
             let verdict = self.get_best_verdict();
-            (token, SupplyReport { verdict, issued, held, in_flight, sent_to_missing, unmatched })
+            (
+                token,
+                SupplyReport {
+                    verdict,
+                    issued,
+                    held,
+                    in_flight,
+                    sent_to_missing,
+                    unmatched,
+                    returned,
+                    refunded,
+                    stranded,
+                },
+            )
         }));
         const IS_LISTED: &str = "every token has a report";
-        for (token, sum) in audits.values().flat_map(|audit| &audit.get_holdings().sums) {
-            supplies.get_mut(token).expect(IS_LISTED).held += widen_amount(*sum);
+        for (chain, audit) in audits {
+            for (token, sum) in &audit.get_holdings().sums {
+                let supply = supplies.get_mut(token).expect(IS_LISTED);
+                supply.held += widen_amount(*sum);
+                if self.registry.is_chain_retired(*chain) {
+                    supply.stranded += widen_amount(*sum);
+                }
+            }
         }
-        for ((_, _, token), route) in &self.routes {
+        for ((destination, source, token), route) in &self.routes {
             let supply = supplies.get_mut(token).expect(IS_LISTED);
             supply.verdict = supply.verdict.max(route.compute_verdict());
             supply.unmatched += route.unmatched.amount;
-            match route.compute_in_flight() {
-                Some(in_flight) => supply.in_flight += in_flight,
-                None => supply.sent_to_missing += route.exits.unwrap_or_default().amount,
+            supply.returned += route.returned.amount;
+            supply.refunded += route.refunded.amount;
+            let (sum, unsettled) = match route.compute_in_flight() {
+                Some(in_flight) => (&mut supply.in_flight, in_flight),
+                None => (
+                    &mut supply.sent_to_missing,
+                    route.exits.unwrap_or_default().amount - route.refunded.amount,
+                ),
+            };
+            *sum += unsettled;
+            if [source, destination].iter().any(|chain| self.registry.is_chain_retired(**chain)) {
+                supply.stranded += unsettled;
             }
         }
         for supply in supplies.values_mut() {

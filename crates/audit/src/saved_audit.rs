@@ -10,8 +10,8 @@ use std::{fs, io};
 
 use buttonwood_client::NetworkStatus;
 use buttonwood_protocol::{
-    CertifiedEpoch, ChainId, GroupId, Height, NetworkId, NodeId, Registry, RegistryChange,
-    RegistryEntry, RegistryVersion,
+    CertifiedEpoch, ChainId, GroupId, Height, NetworkId, NodeId, Registry, RegistryEntry,
+    RegistryVersion,
 };
 use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, StorageError, Store, StoreSettings};
@@ -150,7 +150,7 @@ impl SavedAudit {
         let Some((height, version)) = tables::get_latest_header_version(self.get_store())? else {
             return Ok(false);
         };
-        Ok(height == header.height && is_closed_since(registry, header.chain, version))
+        Ok(height == header.height && registry.is_chain_closed_since(header.chain, version))
     }
 
     /// Verifies the export's epochs above the audited height, and that the others are the audited
@@ -332,16 +332,4 @@ impl Drop for SavedAudit {
     fn drop(&mut self) {
         self.wait_for_flush().ok();
     }
-}
-
-/// Returns whether `closed_chain` has been closed without interruption since `version`.
-pub(crate) fn is_closed_since(
-    registry: &Registry,
-    closed_chain: ChainId,
-    version: RegistryVersion,
-) -> bool {
-    let has_changed = registry.get_entries_after(version).iter().any(|entry| {
-        matches!(entry.update.change, RegistryChange::SetChainActive { chain, .. } if chain == closed_chain)
-    });
-    registry.is_chain_closed(closed_chain) && !has_changed
 }

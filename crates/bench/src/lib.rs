@@ -10,6 +10,7 @@ pub mod history;
 pub mod hosts;
 pub mod load;
 mod output_file;
+pub mod progress;
 pub mod recovery_drill;
 pub mod report;
 pub mod run;

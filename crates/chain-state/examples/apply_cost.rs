@@ -32,7 +32,7 @@ fn draw_wallet(random: &mut StdRng) -> WalletKey {
     WalletKey::Ed25519(PublicKey(StdRng::seed_from_u64(rank).random()))
 }
 
-fn draw_output(random: &mut StdRng, destination: u32, wallet: WalletKey, amount: u128) -> Output {
+fn draw_output(random: &mut StdRng, destination: u32, wallet: &WalletKey, amount: u128) -> Output {
     let (recipient, amount) =
         (wallet.compute_address(), Amount(amount + random.random_range(0..amount)));
     let (destination, claim_mode) = (ChainId(destination), ClaimMode::Automatic);
@@ -58,7 +58,7 @@ fn seal_epochs(epoch_size: usize, skips_block: bool) -> [Vec<SealedEpoch>; 2] {
             if is_credit {
                 let withdrawals = Vec::from_iter(wallets.iter().map(|wallet| {
                     let (sender, id) = (draw_wallet(random).compute_address(), random.random());
-                    draw_output(random, 0, *wallet, 1_000_000).to_withdrawal(
+                    draw_output(random, 0, wallet, 1_000_000).to_withdrawal(
                         sender,
                         TransferId(id),
                         0,
@@ -66,9 +66,9 @@ fn seal_epochs(epoch_size: usize, skips_block: bool) -> [Vec<SealedEpoch>; 2] {
                 }));
                 bundles = chain.network.certify_withdrawals(1, withdrawals);
             } else {
-                operations.extend(wallets.iter().map(|&signer| {
+                operations.extend(wallets.iter().map(|signer| {
                     let (destination, recipient) = (random.random_range(1..3), draw_wallet(random));
-                    let outputs = vec![draw_output(random, destination, recipient, 100_000)];
+                    let outputs = vec![draw_output(random, destination, &recipient, 100_000)];
                     let operation = Operation {
                         chain: ChainId(0),
                         transfer_id: TransferId(random.random()),
@@ -76,7 +76,11 @@ fn seal_epochs(epoch_size: usize, skips_block: bool) -> [Vec<SealedEpoch>; 2] {
                         action: Action::Withdraw { outputs },
                         guard: None,
                     };
-                    SignedOperation { signer, operation, signature: Signature(random.random()) }
+                    SignedOperation {
+                        signer: signer.clone(),
+                        operation,
+                        signature: Signature(random.random()).into(),
+                    }
                 }));
             }
             let sealed = chain.seal_epoch(bundles, operations, skips_block);

@@ -18,7 +18,7 @@ use super::tables::decode_value;
 pub struct Epoch {
     pub executed: Arc<ExecutedEpoch>,
     pub witness: EncodedWitness,
-    /// The lowest sequence among the checkpoints of its claims.
+    /// The lowest sequence among the checkpoints of its claims and refunds.
     pub first_claimed_sequence: Option<u64>,
     /// Without its withdrawals and token operations, which are in the witness. Its `exit_indexes` count
     /// the derived exits too.
@@ -63,9 +63,8 @@ impl Epoch {
             let indexes = Vec::from_iter(exits.filter(|(_, it)| !it.payment.terms.is_return()));
             batch.exit_indexes.iter_mut().for_each(|index| *index = indexes[*index as usize].0);
         }
-        let claims = witness.input.claims.iter();
         let first_claimed_sequence =
-            claims.map(|claims| claims.checkpoint.checkpoint.sequence).min();
+            witness.input.iterate_checkpoints().map(|signed| signed.checkpoint.sequence).min();
         Self {
             executed,
             witness: EncodedWitness::new(witness),

@@ -207,6 +207,12 @@ impl ChainMachine {
         gap.expect("the store holds every node of the nullifier set")
     }
 
+    /// Returns one past the position of the last exit to `destination`, or 0.
+    pub fn get_exit_cursor(&mut self, store: &Store, destination: ChainId) -> Position {
+        let cursor = self.state.get_exit_cursor(destination, &StoredNodes(store));
+        cursor.expect("the store holds every node of the exit cursors")
+    }
+
     /// Returns this chain's ledger over `state`.
     pub fn open_ledger<S: LedgerState>(&self, state: S) -> Ledger<S> {
         Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
@@ -317,6 +323,15 @@ impl StateMachine for ChainMachine {
             let certificate = fetch.await.ok().flatten();
             certificate.is_some_and(|it| it.inclusion.checkpoint.is_signed_by(network, key))
         })
+    }
+
+    fn shows_aggregator_key(command: &[u8], network: NetworkId, key: PublicKey) -> bool {
+        let entry = match Command::decompress(command) {
+            Command::Epoch(entry) => entry,
+            Command::SealedEpoch(sealed) | Command::TimedEpoch(sealed, _) => sealed.entry,
+            _ => return false,
+        };
+        entry.inclusions.last().is_some_and(|it| it.checkpoint.is_signed_by(network, key))
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {

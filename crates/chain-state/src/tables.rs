@@ -214,6 +214,21 @@ pub fn list_balances_from(
     rows.iter().map(|(key, value)| (decode_balance_key(key), decode_value(value))).collect()
 }
 
+/// Returns up to `limit` nonzero balances of all wallets, in key order from the one after `after`.
+pub fn list_all_balances(
+    view: &StoreView,
+    after: Option<(Address, TokenId)>,
+    limit: usize,
+) -> Result<Vec<(Address, TokenId, Amount)>, StorageError> {
+    let mut start = BALANCES.build_key(&after.unwrap_or((Address([0; 20]), 0.into())));
+    start.extend(after.map(|_| 0));
+    let rows = view.scan(&start, &[BALANCES.prefix + 1], limit)?;
+    Ok(Vec::from_iter(rows.iter().map(|(key, value)| {
+        let (wallet, token) = decode_balance_key(key);
+        (wallet, token, decode_value(value))
+    })))
+}
+
 fn decode_balance_key(key: &[u8]) -> (Address, TokenId) {
     let wallet = *key[1..].first_chunk().expect("a wallet follows the prefix");
     let token = u64::from_be_bytes(*key.last_chunk().expect("the key ends with a token"));

@@ -197,9 +197,8 @@ impl Chain {
         witness: &mut Witness,
         registry: &Registry,
     ) -> Result<(), ApiError> {
-        let claims = witness.input.claims.iter();
-        let mut sequences =
-            Vec::from_iter(claims.map(|claims| claims.checkpoint.checkpoint.sequence));
+        let checkpoints = witness.input.iterate_checkpoints();
+        let mut sequences = Vec::from_iter(checkpoints.map(|signed| signed.checkpoint.sequence));
         sequences.retain(|sequence| registry.is_checkpoint_key_retired(*sequence));
         witness.retirement_proofs = stream::iter(sequences)
             .map(|sequence| self.fetch_retirement_proof(client, sequence))

@@ -81,6 +81,8 @@ impl ConfirmationCache {
         now: LocalTime,
     ) -> Vec<SignedCheckpoint> {
         checkpoints.sort_by_key(|signed| signed.checkpoint.sequence);
+        // Refunds repeat checkpoints.
+        checkpoints.dedup();
         let latest = checkpoints.pop();
         let mut entries = self.0.lock();
         entries.remove_expired(now);

@@ -11,7 +11,7 @@ use buttonwood_messages::checker::{
 };
 use buttonwood_messages::header_batch::{CheckedHeader, MAX_BATCHED_CHECKPOINTS};
 use buttonwood_metrics::{Monitored, Scrape};
-use buttonwood_node::{Keyring, NodeContext};
+use buttonwood_node::{Keyring, NodeContext, serve_registry_proxy};
 use buttonwood_protocol::{
     Attestation, ChainId, CheckerId, CheckpointCache, EpochHeader, Hash, HubAuthorization,
     HubMethod, NodeRecord, Registry, RegistryVersion, SecretKey, SignedCheckpoint, SignedHeader,
@@ -76,6 +76,7 @@ pub fn start(
 ) -> Arc<dyn Monitored> {
     let worker_count = settings.get_worker_count();
     let endpoint = context.endpoint.clone();
+    serve_registry_proxy(&context);
     let checker = Arc::new(Checker {
         submitter: HeaderSubmitter::start(context.aggregator.clone()),
         context,
@@ -298,7 +299,7 @@ impl Checker {
             ),
             header,
             header_hash,
-            checkpoints: witness.input.claims.iter().map(|claims| claims.checkpoint).collect(),
+            checkpoints: witness.input.iterate_checkpoints().copied().collect(),
         })
     }
 

@@ -1,6 +1,7 @@
 //! The checker's service on loopback, with real witnesses and an aggregator that serves only the
 //! registry.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use buttonwood_checker::CheckerSettings;
@@ -66,6 +67,10 @@ struct Fixture {
     /// By chain id.
     clients: Vec<RpcClient<CheckerService>>,
     gateway: RpcClient<ForwardedCheckerService>,
+    /// Of chain 0's replica.
+    replica: NodeContext,
+    /// The nodes that have asked the aggregator for the registry.
+    registry_callers: Arc<Mutex<Vec<NodeId>>>,
 }
 
 impl Fixture {
@@ -103,20 +108,27 @@ impl Fixture {
             NodeId::Gateway(0),
         ];
         let endpoints = TestNetwork::new(network, operator_key).start_endpoints(&nodes).await;
-        tokio::spawn(serve_rpc::<AggregatorService>(&endpoints[3], move |_, request| {
-            std::future::ready(match request {
-                AggregatorRequest::GetRegistry(call) => {
-                    Ok(AggregatorReply::GetRegistry(entries[call.after.0 as usize..].to_vec()))
-                }
-                AggregatorRequest::PollCheckpoints(_) => Err(AggregatorError::Overloaded),
-                request => panic!("{request:?}"),
-            })
-        }));
+        let registry_callers = Arc::<Mutex<Vec<NodeId>>>::default();
+        let callers = registry_callers.clone();
+        tokio::spawn(serve_rpc::<AggregatorService>(
+            &endpoints[3],
+            move |peer: Arc<NodeRecord>, request| {
+                std::future::ready(match request {
+                    AggregatorRequest::GetRegistry(call) => {
+                        callers.lock().unwrap().push(peer.node);
+                        Ok(AggregatorReply::GetRegistry(entries[call.after.0 as usize..].to_vec()))
+                    }
+                    AggregatorRequest::PollCheckpoints(_) => Err(AggregatorError::Overloaded),
+                    request => panic!("{request:?}"),
+                })
+            },
+        ));
+        let replica = NodeContext::new(endpoints[0].clone(), genesis.clone()).unwrap();
         let context = NodeContext::new(endpoints[2].clone(), genesis).unwrap();
         buttonwood_checker::start(context, build_key(checker_seed), CheckerSettings::default());
         let clients = endpoints[..2].iter().map(|chain| RpcClient::new(chain, NodeId::Checker(0)));
         let gateway = RpcClient::new(&endpoints[4], NodeId::Checker(0));
-        Self { network, clients: clients.collect(), gateway }
+        Self { network, clients: clients.collect(), gateway, replica, registry_callers }
     }
 
     async fn check_bytes(
@@ -204,6 +216,34 @@ async fn fetches_the_registry_version_that_a_witness_names() {
     assert_eq!(attestation.registry_version, RegistryVersion(1));
     let result = fixture.check_witness(&build_witness(1, 2).0).await;
     assert_eq!(result, Err(CheckError::UnknownRegistryVersion(RegistryVersion(2))));
+}
+
+fn list_token_listings(count: u32) -> Vec<RegistryChange> {
+    let build_listing = |index| TokenListing::new_indivisible(TokenId { index, ..TOKEN });
+    (0..count).map(build_listing).map(RegistryChange::ListToken).collect()
+}
+
+#[tokio::test]
+async fn replica_gets_a_new_registry_version_through_the_checker() {
+    let fixture = Fixture::start(GENESIS_CHECKER_SEED, list_token_listings(2)).await;
+    let registry = fixture.replica.registry.fetch_version(RegistryVersion(1)).await.unwrap();
+    assert_eq!(registry.get_version(), RegistryVersion(2));
+    assert_eq!(fixture.registry_callers.lock().unwrap()[0], NodeId::Checker(0));
+
+    // Only the aggregator can say that a version does not exist.
+    assert!(fixture.replica.registry.fetch_version(RegistryVersion(3)).await.is_none());
+    let last_caller = fixture.registry_callers.lock().unwrap().pop();
+    assert_eq!(last_caller, Some(fixture.replica.endpoint.get_node_id()));
+}
+
+#[tokio::test]
+async fn replica_that_is_far_behind_the_checker_asks_the_aggregator() {
+    let fixture = Fixture::start(GENESIS_CHECKER_SEED, list_token_listings(9)).await;
+    fixture.check_witness(&build_witness(1, 9).0).await.unwrap();
+    let registry = fixture.replica.registry.fetch_version(RegistryVersion(1)).await.unwrap();
+    assert_eq!(registry.get_version(), RegistryVersion(9));
+    let last_caller = fixture.registry_callers.lock().unwrap().pop();
+    assert_eq!(last_caller, Some(fixture.replica.endpoint.get_node_id()));
 }
 
 fn list_checker_replacement() -> Vec<RegistryChange> {

@@ -1,6 +1,7 @@
 //! The part of `status` and `deploy status` that describes the log archive.
 
-use buttonwood_deployment::{ArchiveStatus, Deployment, Operator, fetch_archive_status};
+use buttonwood_client::messages::health::ArchiveHealth;
+use buttonwood_deployment::{Deployment, Operator, fetch_archive_status};
 use buttonwood_protocol::NodeId;
 use serde_json::{Value, json};
 
@@ -18,23 +19,15 @@ pub struct ArchiveReport {
 pub async fn fetch_archive_report(deployment: &Deployment) -> Option<ArchiveReport> {
     deployment.get_record(NodeId::Archiver).ok()?;
     let operator = Operator::new(deployment).ok()?;
-    Some(match fetch_archive_status(operator.get_endpoint()).await {
-        Ok(status) => describe_archive(status),
-        Err(error) => {
-            let summary = format!("the archiver does not answer: {error}");
-            ArchiveReport { fields: json!({ "cut_age_ms": null, "problem": summary }), summary }
-        }
-    })
+    let status = fetch_archive_status(operator.get_endpoint()).await;
+    Some(describe_archive(status.map_or_else(ArchiveHealth::from_call_error, Into::into)))
 }
 
-fn describe_archive(status: ArchiveStatus) -> ArchiveReport {
-    let compute_age_ms = |time_ms| status.time_ms.saturating_sub(time_ms);
-    let cut = status.cut.as_ref();
-    let missing_chains =
-        Vec::from_iter(cut.iter().flat_map(|cut| &cut.missing_chains).map(|it| it.0));
-    let problem = status.write_error.or(status.expiry_error);
-    let mut summary = cut.map_or("no cut yet".to_owned(), |cut| {
-        format!("the newest cut is {:.1} s old", compute_age_ms(cut.time_ms) as f64 / 1e3)
+pub fn describe_archive(health: ArchiveHealth) -> ArchiveReport {
+    let ArchiveHealth { cut, missing_chains, complete_cut_age_ms, problem } = health;
+    let missing_chains = Vec::from_iter(missing_chains.iter().map(|it| it.0));
+    let mut summary = cut.map_or("no cut is known".to_owned(), |cut| {
+        format!("the newest cut is {:.1} s old", cut.age_ms as f64 / 1e3)
     });
     if !missing_chains.is_empty() {
         let named_chains = &missing_chains[..missing_chains.len().min(MAX_NAMED_CHAINS)];
@@ -42,11 +35,11 @@ fn describe_archive(status: ArchiveStatus) -> ArchiveReport {
     }
     summary.extend(problem.iter().map(|problem| format!("; {problem}")));
     let fields = json!({
-        "cut_age_ms": cut.map(|cut| compute_age_ms(cut.time_ms)),
+        "cut_age_ms": cut.map(|cut| cut.age_ms),
         "cut_sequence": cut.map(|cut| cut.sequence),
         "cut_time": cut.map(|cut| format_time(cut.time_ms)),
         "missing_chains": missing_chains,
-        "complete_cut_age_ms": status.complete_cut_time_ms.map(compute_age_ms),
+        "complete_cut_age_ms": complete_cut_age_ms,
         "problem": problem,
     });
     ArchiveReport { fields, summary }

@@ -79,6 +79,9 @@ pub enum Command {
     /// Pay wallets on this chain or others, or the rows of a file, and wait for the credits
     #[command(visible_alias = "withdraw")]
     Transfer(Box<crate::transfer::TransferArguments>),
+    /// Show, sign and submit a message that a command has written with --prepare
+    #[command(subcommand)]
+    Prepared(crate::signing::prepared::PreparedCommand),
     /// List, create or mint tokens, and show a chain's token authority and outflow limits
     #[command(subcommand)]
     Token(crate::tokens::TokenCommand),
@@ -102,6 +105,10 @@ pub enum Command {
     Stream(crate::stream::StreamArguments),
     #[command(flatten)]
     Audit(crate::audit::AuditCommand),
+    /// Move every wallet of a draining chain to its successor, as the chain's token authority
+    Sweep(crate::sweep::SweepArguments),
+    #[command(flatten)]
+    Retirement(crate::retirement::RetirementCommand),
     /// Verify the gateways' self-signed certificates from the network id, and print them as a CA file
     TlsCertificates,
     /// Print a shell's completion script

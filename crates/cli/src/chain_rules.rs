@@ -90,10 +90,11 @@ pub async fn set_token_authority(
 ) -> Result<Value, Failure> {
     let (signer, action) =
         (Signer::open(arguments, options).await?, Action::SetTokenAuthority { authority });
-    let (transfer_id, receipt) = signer.submit_action(arguments.id, action).await?;
-    let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
-    report["token_authority"] = authority.to_string().into();
-    Ok(report)
+    let add_details = |mut report: Value| {
+        report["token_authority"] = authority.to_string().into();
+        report
+    };
+    signer.run_local_action(arguments, action, add_details).await
 }
 
 pub async fn set_outflow_limit(

@@ -1,4 +1,4 @@
-//! Makes glibc keep a busy replica's free pages between its epochs.
+//! Makes glibc keep the free pages of a busy replica, or of an audit, between its epochs.
 //!
 //! A supervisor starts replicas with a low `MALLOC_TRIM_THRESHOLD_`, so that hundreds of quiet ones stay
 //! small. A busy one would then fault in the pages of each epoch again. See
@@ -14,6 +14,10 @@ const MIN_BUSY_ITEM_COUNT: usize = 128;
 const BUSY_TRIM_THRESHOLD_BYTES: c_int = 16 << 20;
 /// The first epoch this long after the last busy one restores the threshold.
 const RETENTION_TIME: Duration = Duration::from_secs(5);
+
+/// For an audit, which holds several large epochs at a time. The second is the most that glibc accepts.
+const AUDIT_TRIM_THRESHOLD_BYTES: c_int = 64 << 20;
+const AUDIT_MMAP_THRESHOLD_BYTES: c_int = 32 << 20;
 
 struct Retention {
     /// `Some` while the threshold is raised.
@@ -46,6 +50,16 @@ pub fn adapt_to_epoch(item_count: usize) {
         // SAFETY: The call stores one aligned word under the main arena's lock. Other threads compare
         // sizes with the old or the new value, and either is valid.
         unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, bytes) };
+    }
+}
+
+/// Saves an audit about a tenth of its CPU time. See `journal/chain/transfer-cost-goals.md`.
+#[allow(unsafe_code, reason = "no library wraps mallopt")]
+pub fn retain_audit_pages() {
+    // SAFETY: As in `adapt_to_epoch`.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, AUDIT_TRIM_THRESHOLD_BYTES);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, AUDIT_MMAP_THRESHOLD_BYTES);
     }
 }
 

@@ -110,7 +110,7 @@ pub async fn run_command(command: HostCommand, printer: Printer) -> Result<(), F
             };
             _ = signals.run_until_signal(run).await;
             LogQueue::push_line("stopping");
-            supervisor.stop_nodes().await;
+            supervisor.drain_nodes().await;
             Ok(())
         }
         HostCommand::Restore { backup_directory, bundle, data } => {

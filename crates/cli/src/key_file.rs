@@ -1,4 +1,4 @@
-//! A wallet's key file: a plain seed, or a seed encrypted with a passphrase.
+//! A wallet's key file: a plain seed, a seed encrypted with a passphrase, or only a public key.
 //!
 //! An encrypted file is one line: [`ENCRYPTED_FORMAT`], the address and, in hexadecimal, the
 //! [`EncryptedSeed`]. Argon2id derives a ChaCha20-Poly1305 key, and the address is authenticated.
@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use buttonwood_client::Wallet;
+use buttonwood_client::signing::{WALLET_FILE_PREFIX, WalletFile};
 use buttonwood_deployment::read_text_file;
 use buttonwood_protocol::{Address, decode, encode};
 use buttonwood_runtime::Host;
@@ -95,7 +96,6 @@ fn encode_encrypted(wallet: &Wallet, passphrase: &str) -> String {
     format!("{ENCRYPTED_FORMAT} {address} {}", hex::encode(encode(&encrypted)))
 }
 
-/// The file appears complete and durable, with mode 0600, and never replaces another.
 pub fn create_wallet_file(
     path: &Path,
     wallet: &Wallet,
@@ -105,11 +105,16 @@ pub fn create_wallet_file(
         Some(passphrase) => encode_encrypted(wallet, passphrase),
         None => hex::encode(wallet.get_key().get_seed()),
     });
+    create_private_file(path, &line)
+}
+
+/// The file appears complete and durable, with mode 0600, and never replaces another.
+pub fn create_private_file(path: &Path, line: &str) -> Result<(), Failure> {
     let write_durably = || -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
         let mut file = NamedTempFile::new_in(directory)?;
-        writeln!(file, "{}", *line)?;
+        writeln!(file, "{line}")?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&path)?;
         File::open(directory)?.sync_all()
@@ -126,6 +131,7 @@ pub struct KeyFile<'a> {
 enum Contents {
     Plain(Wallet),
     Encrypted(Address, EncryptedSeed),
+    Public(WalletFile),
 }
 
 /// Returns the version that ends the first word of an encrypted key.
@@ -147,12 +153,18 @@ impl<'a> KeyFile<'a> {
     /// No error quotes the contents, which may be a secret with one mistake in it.
     pub fn read(path: &'a Path) -> Result<Self, Failure> {
         let text = Zeroizing::new(read_text_file(path)?);
+        if text.trim_start().starts_with(WALLET_FILE_PREFIX) {
+            let file = text.parse::<WalletFile>();
+            let file =
+                file.map_err(|error| refuse_key("CONFIG_MALFORMED", path, &error.message))?;
+            return Ok(Self { path, contents: Contents::Public(file) });
+        }
         if let Some(version) = parse_format_version(&text).filter(|version| *version != 1) {
             let cause = format!("format version {version} is not the supported 1");
             return Err(refuse_key("CONFIG_FOREIGN_DATA", path, &cause));
         }
         let contents = parse_contents(&text).ok_or_else(|| {
-            let cause = "expected a secret key of 64 hexadecimal digits, or an encrypted key";
+            let cause = "expected a secret key of 64 hexadecimal digits, or an encrypted key, or a wallet file";
             refuse_key("CONFIG_MALFORMED", path, cause)
         })?;
         let metadata = path.metadata().with_action(format_args!("read {}", path.display()))?;
@@ -168,6 +180,15 @@ impl<'a> KeyFile<'a> {
         match &self.contents {
             Contents::Plain(wallet) => wallet.get_address(),
             Contents::Encrypted(address, _) => *address,
+            Contents::Public(file) => file.key.compute_address(),
+        }
+    }
+
+    /// Returns `None` for a secret key.
+    pub fn get_wallet_file(&self) -> Option<&WalletFile> {
+        match &self.contents {
+            Contents::Public(file) => Some(file),
+            _ => None,
         }
     }
 
@@ -176,6 +197,9 @@ impl<'a> KeyFile<'a> {
         let (address, (salt, ciphertext, tag)) = match self.contents {
             Contents::Plain(wallet) => return Ok(wallet),
             Contents::Encrypted(address, seed) => (address, seed),
+            Contents::Public(_) => {
+                return Err(refuse_key("CONFIG_MALFORMED", self.path, "it holds no secret key"));
+            }
         };
         let passphrase = arguments.read_passphrase(self.path, "Passphrase")?;
         let (cipher, nonce) = derive_cipher(&passphrase, &salt);

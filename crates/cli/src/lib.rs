@@ -31,12 +31,15 @@ mod placement;
 mod policy;
 mod queries;
 mod recovery;
+mod retirement;
 mod signals;
 mod signer;
+mod signing;
 mod statement;
 mod status;
 mod stream;
 mod supervisor_lock;
+mod sweep;
 mod tls_certificates;
 mod tokens;
 mod transfer;
@@ -76,8 +79,11 @@ fn run_command(command: Command, options: &GlobalOptions, printer: Printer) -> R
         Command::Deploy(arguments) => run_parallel(deploy::run_command(arguments, options)),
         Command::Wallet(command) => wallet::run_command(command),
         Command::Transfer(arguments) => run_async(transfer::run_command(*arguments, options)),
+        Command::Prepared(command) => run_async(signing::prepared::run_command(command, options)),
         Command::Token(command) => run_async(tokens::run_command(command, options)),
         Command::WalletState(command) => run_async(wallet_states::run_command(command, options)),
+        Command::Sweep(arguments) => run_async(sweep::run_command(arguments, options)),
+        Command::Retirement(command) => run_async(retirement::run_command(command, options)),
         Command::Policy(command) => run_async(policy::run_command(command, options)),
         Command::Backup(command) => run_async(backup::run_command(command)),
         Command::Rebuild(arguments) => run_async(recovery::rebuild(arguments, options)),

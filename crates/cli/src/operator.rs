@@ -18,6 +18,7 @@ use crate::connection::open_deployment;
 use crate::devnet::Devnet;
 use crate::failure::Failure;
 use crate::output::{OutputFile, format_time, print_notice, write_file};
+use crate::retirement::{self, RetireArguments};
 use crate::views::describe_listings;
 
 /// A report names this many of the nodes that a change has not reached.
@@ -56,6 +57,18 @@ enum OperatorCommand {
     PauseChain { chain: ChainId },
     /// Pause a chain that is gone, and make the other chains refuse transfers to it
     CloseChain { chain: ChainId },
+    /// Make the other chains refuse new transfers to a chain, which keeps running so that it can be emptied
+    DrainChain {
+        chain: ChainId,
+        /// The chain to which its token authority may `sweep` its wallets
+        #[arg(long, value_name = "CHAIN")]
+        successor: Option<ChainId>,
+        /// End the draining
+        #[arg(long, conflicts_with = "successor")]
+        cancel: bool,
+    },
+    /// End a closed chain for good, and refund the transfers to it that it has not credited
+    RetireChain(RetireArguments),
     /// Certify a paused or closed chain's epochs again
     ResumeChain { chain: ChainId },
     /// Raise chains to protocol version 2, which has references, records and outflow limits. It is irreversible, and
@@ -200,8 +213,12 @@ pub async fn run_command(
     if let OperatorCommand::Registry = arguments.command {
         return Ok(describe_registry(admin.get_registry()));
     }
+    if let OperatorCommand::RetireChain(arguments) = arguments.command {
+        return retirement::retire_chain(admin, arguments, options).await;
+    }
     let closed_chain = match arguments.command {
-        OperatorCommand::CloseChain { chain } => Some(chain),
+        OperatorCommand::CloseChain { chain }
+        | OperatorCommand::DrainChain { chain, cancel: false, .. } => Some(chain),
         _ => None,
     };
     let ruled_chain = match &arguments.command {
@@ -273,6 +290,9 @@ async fn apply_change(
         PauseChain { chain } => admin.set_chain_active(chain, false).await,
         CloseChain { chain } => admin.close_chain(chain).await,
         ResumeChain { chain } => admin.set_chain_active(chain, true).await,
+        DrainChain { chain, successor, cancel } => {
+            admin.set_chain_draining(chain, successor, !cancel).await
+        }
         UpgradeChains { mut chains, all } => {
             let registry = admin.get_registry();
             let listed = (0..registry.get_chain_count()).map(ChainId);
@@ -295,7 +315,7 @@ async fn apply_change(
         RotateKey { holder, public_key, force } => {
             return rotate_key(admin, holder, public_key, force).await;
         }
-        Registry | AcceptLoss { .. } | Publish => Ok(()),
+        Registry | AcceptLoss { .. } | RetireChain(_) | Publish => Ok(()),
     };
     result.map(|()| json!({})).map_err(Failure::from_admin_error)
 }
@@ -359,6 +379,9 @@ fn describe_registry(registry: &Registry) -> Value {
                 "chain": id,
                 "is_active": record.is_active,
                 "is_closed": record.is_closed,
+            "is_draining": record.is_draining,
+            "successor": registry.find_chain_successor(ChainId(id)).map(|successor| successor.0),
+            "is_retired": record.retired_version.is_some(),
                 "protocol_version": 1 + u8::from(record.upgraded_version.is_some()),
                 "exits_per_second": record.quota.exits_per_second,
                 "burst_seconds": record.quota.burst_seconds,

@@ -1,7 +1,6 @@
 //! `policy show` and `policy set`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use buttonwood_client::listings::PageRequest;
 use buttonwood_client::{ApiError, Client, ErrorCode};
@@ -13,7 +12,7 @@ use serde_json::{Value, json};
 use crate::arguments::GlobalOptions;
 use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
-use crate::key_file::{KeyFile, PassphraseArguments};
+use crate::signing::{KeyArguments, create_prepared_file};
 use crate::views::add_amount;
 
 #[derive(Subcommand)]
@@ -27,11 +26,8 @@ pub enum PolicyCommand {
     Set {
         #[arg(long, env = "BUTTONWOOD_CHAIN")]
         chain: ChainId,
-        /// The key file of the chain's token authority
-        #[arg(long, env = "BUTTONWOOD_KEY", value_name = "FILE")]
-        key: PathBuf,
         #[command(flatten)]
-        passphrase: PassphraseArguments,
+        key: Box<KeyArguments>,
         #[command(flatten)]
         changes: PolicyChanges,
     },
@@ -168,21 +164,28 @@ pub async fn run_command(
         })?,
         false => client.get_registry(),
     };
-    if let PolicyCommand::Set { key, passphrase, changes, .. } = command {
-        let wallet = KeyFile::read(&key)?.unlock_wallet(&passphrase)?;
+    if let PolicyCommand::Set { key, changes, .. } = command {
+        let wallet = key.open_wallet(false, options)?;
         let mut policy = current.policy.clone();
         for token in changes.apply_to(chain, &mut policy, &registry)? {
             check_token_exists(&client, token).await?;
         }
-        if policy != current.policy {
+        // A file is written even without a change, because the command's user expects one.
+        if policy != current.policy || key.prepare.is_some() {
             current = VersionedPolicy { version: current.version.saturating_add(1), policy };
-            client.set_claim_policy(&wallet, chain, current.clone()).await?;
+            if let Some(path) = &key.prepare {
+                return create_prepared_file(
+                    path,
+                    &client.prepare_policy(&*wallet, chain, current)?,
+                );
+            }
+            client.set_claim_policy(&*wallet, chain, current.clone()).await?;
         }
     }
     Ok(describe_policy(chain, &current, &registry))
 }
 
-fn describe_policy(chain: ChainId, current: &VersionedPolicy, registry: &Registry) -> Value {
+pub fn describe_policy(chain: ChainId, current: &VersionedPolicy, registry: &Registry) -> Value {
     let policy = &current.policy;
     let tokens = policy.accepted_tokens.as_ref().unwrap_or(registry.get_listed_tokens()).iter();
     let minimums = policy.minimum_amounts.iter();

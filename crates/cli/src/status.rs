@@ -15,7 +15,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
-use crate::archive_status::fetch_archive_report;
+use crate::archive_status::{describe_archive, fetch_archive_report};
 use crate::arguments::GlobalOptions;
 use crate::connection::{connect, open_deployment};
 use crate::devnet::Devnet;
@@ -84,6 +84,8 @@ pub async fn run_command(
         }
         _ => None,
     };
+    // Only the operator learns the store's error.
+    let archive = archive.or_else(|| health.archive.clone().map(describe_archive));
     archive.iter().for_each(|archive| report["archive"] = archive.fields.clone());
     rows.sort_by_key(|row| (row.problems.is_empty(), row.get_worst_kind()));
 

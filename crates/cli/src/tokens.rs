@@ -87,8 +87,9 @@ pub async fn run_command(command: TokenCommand, options: &GlobalOptions) -> Resu
     };
     let recipient = issuance.to.unwrap_or(signer.wallet.get_address());
     let action = Action::Issue { recipient, operation };
-    let (transfer_id, receipt) = signer.submit_action(issuance.signer.id, action).await?;
-    let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
-    report["recipient"] = json!(recipient.to_string());
-    Ok(add_amount(report, token, amount, &registry))
+    let add_details = |mut report: Value| {
+        report["recipient"] = json!(recipient.to_string());
+        add_amount(report, token, amount, &registry)
+    };
+    signer.run_local_action(&issuance.signer, action, add_details).await
 }

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
 use crate::payout::{PayoutArguments, run_payout};
-use crate::signer::{Signer, SignerArguments};
+use crate::signer::{ActionOutcome, Signer, SignerArguments};
 use crate::views::{add_amount, describe_reference};
 
 #[derive(Args)]
@@ -121,21 +121,38 @@ pub async fn run_command(
         return run_payout(path, &arguments, options).await;
     }
     let signer = Signer::open(&arguments.signer, options).await?;
+    let action = arguments.build_action(signer.chain, &signer.client.get_registry())?;
+    match signer.run_action(&arguments.signer, action.clone()).await? {
+        ActionOutcome::Prepared(report) => Ok(report),
+        ActionOutcome::Executed(transfer_id, receipt) => {
+            follow_payments(&signer, &action, (transfer_id, receipt), arguments.no_wait).await
+        }
+    }
+}
+
+/// Reports an executed transfer or withdrawal. Unless `no_wait` is set or its claims are manual, it first
+/// waits for the credits.
+pub async fn follow_payments(
+    signer: &Signer,
+    action: &Action,
+    (transfer_id, receipt): (TransferId, OperationReceipt),
+    no_wait: bool,
+) -> Result<Value, Failure> {
     let registry = signer.client.get_registry();
-    let action = arguments.build_action(signer.chain, &registry)?;
-    let (transfer_id, receipt) = signer.submit_action(arguments.signer.id, action.clone()).await?;
     if let Action::Transfer { recipient, token, amount }
-    | Action::TransferWithReference { recipient, token, amount, .. } = action
+    | Action::TransferWithReference { recipient, token, amount, .. } = *action
     {
         let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
         report["recipient"] = json!(recipient.to_string());
         report["reference"] = describe_reference(action.get_local_reference());
         return Ok(add_amount(report, token, amount, &registry));
     }
-    let reported = fetch_outputs(&signer, transfer_id, receipt.get_exits()).await;
+    let reported = fetch_outputs(signer, transfer_id, receipt.get_exits()).await;
     let is_reported = reported.is_some();
     let mut outputs = reported.unwrap_or_else(|| list_proven_outputs(&signer.client, &receipt));
-    let result = match arguments.manual || arguments.no_wait {
+    let is_manual =
+        receipt.get_exits().iter().any(|exit| exit.payment.claim_mode == ClaimMode::Manual);
+    let result = match is_manual || no_wait {
         true => Ok(()),
         false => settle_outputs(&signer.client, &receipt, &mut outputs, is_reported).await,
     };

@@ -46,11 +46,14 @@ pub fn describe_reference(reference: Option<&Reference>) -> Value {
     json!(reference.map(Reference::as_str))
 }
 
-/// Adds to the object `view` the terms of a returnable payment or of a return.
+/// Adds to the object `view` the terms of a returnable payment, a return or a sweep.
 pub fn add_terms(mut view: Value, terms: PaymentTerms) -> Value {
     if terms.is_returnable() {
         view["is_returnable"] = json!(true);
         view["deadline"] = json!(terms.get_deadline_ms().map(format_precise_time));
+    }
+    if terms == PaymentTerms::Sweep {
+        view["is_sweep"] = json!(true);
     }
     if let Some((position, reason)) = terms.get_origin() {
         view["original_position"] = json!(position.to_string());

@@ -67,10 +67,11 @@ pub async fn run_command(
         }
     };
     let signer = Signer::open(&arguments, options).await?;
-    let (transfer_id, receipt) = signer.submit_action(arguments.id, action).await?;
-    let mut report = signer.describe_submission(transfer_id, receipt, Vec::new());
-    report["change"] = change;
-    Ok(report)
+    let add_details = |mut report: Value| {
+        report["change"] = change;
+        report
+    };
+    signer.run_local_action(&arguments, action, add_details).await
 }
 
 fn describe_state(wallet: Address, state: WalletState) -> Value {

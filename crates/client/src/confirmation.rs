@@ -8,9 +8,10 @@ use buttonwood_api::field::decode_field;
 use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{Answer, AnswerNonce, OperationReceipt, SignedOperation};
+use tokio::sync::OnceCell;
 
 use crate::Client;
-use crate::failure::{Failure, accept_field, check_match};
+use crate::failure::{Failure, accept_field, check_match, mark_undecided};
 use crate::operations::encode_operation;
 use crate::retry::Retry;
 use crate::server::Server;
@@ -27,6 +28,7 @@ impl Client {
         from_receipt: fn(OperationReceipt) -> T,
     ) -> Result<T, ApiError> {
         let (reported, attempt) = (&reported.map_or_else(OnceLock::new, OnceLock::from), &attempt);
+        let refuse_until_ms = &OnceCell::new();
         let attempt = |server: Arc<Server>| async move {
             let reported = match reported.get() {
                 Some(error) => error,
@@ -38,9 +40,22 @@ impl Client {
                 },
             };
             // Boxed, so that a call that succeeds needs no memory for it.
-            let outcome = Box::pin(self.fetch_outcome(&server, operation)).await;
-            let outcome = (outcome.map_err(discredit_failure)?)
-                .map_err(|signed| Failure::from_error(restore_cause(signed, reported, operation)));
+            let outcome = Box::pin(async {
+                let choose_time = || self.choose_refuse_until_ms(&operation.operation);
+                let time_ms = *(refuse_until_ms.get_or_try_init(choose_time).await)
+                    .map_err(|error| Failure::from_error(mark_undecided(error)))?;
+                let outcome = self.fetch_outcome(&server, operation, time_ms).await;
+                Ok::<_, Failure>(outcome.map_err(discredit_failure)?.map_err(|signed| {
+                    if time_ms > operation.operation.valid_until_ms {
+                        // From a cached checkpoint, two clients could keep refusing each other's retries.
+                        self.verifier.discard_clock_reading();
+                        let transfer_id = operation.operation.transfer_id;
+                        self.signing_times.lock().choose_next_ms(transfer_id, time_ms);
+                    }
+                    Failure::from_error(restore_cause(signed, reported, time_ms))
+                }))
+            });
+            let outcome = outcome.await?;
             self.verifier.observe_answer(outcome.as_ref().map(|receipt| &receipt.certificate));
             outcome.map(from_receipt)
         };
@@ -53,6 +68,7 @@ impl Client {
         &self,
         server: &Server,
         operation: &SignedOperation,
+        refuse_until_ms: u64,
     ) -> Result<Result<OperationReceipt, ApiError>, Failure> {
         let (chain, nonce) = (operation.operation.chain, AnswerNonce(rand::random()));
         let encoded = encode_operation(operation).map_err(Failure::from_error)?;
@@ -60,6 +76,7 @@ impl Client {
             chain: Some(chain.0),
             encoded: encoded.clone(),
             answer_nonce: nonce.to_string(),
+            refuse_until_ms,
         };
         let response = server.stub.confirm_operation(request).await?.into_owned();
         let Some(error) = response.error.into_option() else {
@@ -72,7 +89,12 @@ impl Client {
         let signature =
             accept_field(decode_field("encoded_signature", &response.encoded_signature))?;
         let proto::Error { code, message, .. } = error;
-        let answer = Answer::Refusal { operation: &encoded, code: &code, message: &message };
+        let answer = Answer::Refusal {
+            operation: &encoded,
+            refuse_until_ms,
+            code: &code,
+            message: &message,
+        };
         self.verifier
             .verify(server, |keys, _| answer.verify(chain, nonce, &signature, keys))
             .await?;
@@ -81,10 +103,10 @@ impl Client {
 }
 
 /// A chain records only a refusal's code and time, so only its first answer has the cause. Takes that
-/// message if `signed` is the record of this signing.
-fn restore_cause(signed: ApiError, reported: &ApiError, operation: &SignedOperation) -> ApiError {
+/// message if `signed` is the record of this signing, which reaches `refused_ms`.
+fn restore_cause(signed: ApiError, reported: &ApiError, refused_ms: u64) -> ApiError {
     let is_same_refusal = signed.code == reported.code
-        && signed.find_refusal_time_ms() == Some(operation.operation.valid_until_ms)
+        && signed.find_refusal_time_ms() == Some(refused_ms)
         && reported.find_refusal_time_ms().is_none();
     if is_same_refusal { ApiError { message: reported.message.clone(), ..signed } } else { signed }
 }

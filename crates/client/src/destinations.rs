@@ -67,8 +67,8 @@ fn apply_policy(
 
 impl Client {
     /// Fails with `REFUSED_BY_POLICY` if the destination of an automatic output blocks `source` or
-    /// refuses its token, with `INVALID_DESTINATION` if it is closed, and with the read's error if
-    /// its policy cannot be read.
+    /// refuses its token, with `INVALID_DESTINATION` if it is closed or draining, and with the read's
+    /// error if its policy cannot be read.
     pub async fn check_destinations<'a>(
         &self,
         source: ChainId,
@@ -125,7 +125,10 @@ impl Client {
             }))
         };
         let (registry, mut read_error) = (self.get_registry(), None);
-        if let Some(record) = registry.get_chain(destination).filter(|record| !record.is_closed) {
+        if let Some(record) = registry
+            .get_chain(destination)
+            .filter(|record| !record.is_closed && !record.is_draining)
+        {
             // Other software has no policy to read.
             if !record.has_replicas {
                 return Ok(Refusals::new());
@@ -153,6 +156,9 @@ impl Client {
         let registry = self.fetch_latest_registry().await?;
         if registry.is_chain_closed(destination) {
             return Err(OperationError::ClosedDestination(destination).into());
+        }
+        if registry.is_chain_draining(destination) {
+            return Err(OperationError::DrainingDestination(destination).into());
         }
         // The source refuses an unknown destination.
         if registry.get_chain(destination).is_none_or(|record| !record.has_replicas) {

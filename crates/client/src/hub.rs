@@ -125,7 +125,7 @@ impl HubClient {
         let registry = self.client.get_registry();
         let (_, key_version) = registry.get_aggregator_key();
         let sequences =
-            witness.input.claims.iter().map(|claims| claims.checkpoint.checkpoint.sequence);
+            witness.input.iterate_checkpoints().map(|signed| signed.checkpoint.sequence);
         let retired = sequences.filter(|sequence| registry.is_checkpoint_key_retired(*sequence));
         let keys = Vec::from_iter(retired.map(|sequence| (key_version, sequence)));
         let missing_keys = BTreeSet::from_iter(
@@ -149,7 +149,7 @@ impl HubClient {
         proofs: &RetirementProofs,
     ) -> Result<Vec<Attestation>, Failure> {
         let mut witness = Witness { retirement_proofs: Vec::new(), ..witness.clone() };
-        if !witness.input.claims.is_empty() {
+        if witness.input.iterate_checkpoints().next().is_some() {
             self.client.verifier.refresh_network_info(server).await?;
         }
         let retirement_proofs = self.fetch_retirement_proofs(&witness, proofs).await;

@@ -51,6 +51,7 @@ mod self_signed;
 mod server;
 mod settlement;
 mod shared_certificate;
+pub mod signing;
 mod silence_detector;
 pub mod statement;
 mod submit_stream;
@@ -59,6 +60,7 @@ mod transfer_stream;
 mod trust_roots;
 mod verifier;
 mod wallet;
+mod wind_down;
 
 pub use buttonwood_api::limits::MAX_HUB_PAYLOAD_BYTES;
 pub use buttonwood_api::proto::ReplicaScope;
@@ -87,6 +89,7 @@ pub use submitter::{Submitter, UnverifiedReply};
 pub use transfer_stream::TransferStream;
 pub use trust_roots::TrustRoots;
 pub use wallet::{DEFAULT_OPERATION_LIFETIME, Wallet, generate_transfer_id};
+pub use wind_down::RefundTotals;
 
 /// A gateway's API keys, and the file that lists them.
 pub mod api_keys {

@@ -34,9 +34,9 @@ impl Client {
     /// Returns the registry from a server that has reached the aggregator during this call.
     pub async fn fetch_latest_registry(&self) -> Result<Arc<Registry>, ApiError> {
         let call = self.caller.call(None, |server| async move {
-            let info = self.verifier.load_network_info(&server).await?;
+            let is_latest = self.verifier.load_latest_state(&server).await?;
             let message = "cannot ask the aggregator for the latest registry";
-            info.checkpoint.map(drop).ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
+            is_latest.then_some(()).ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
         });
         Box::pin(call).await.map(|()| self.get_registry())
     }
@@ -93,9 +93,17 @@ impl Client {
     /// Returns a checkpoint at least as late as any that another client had read
     /// [`MAX_RETRY_READING_AGE`] before this call.
     pub(crate) async fn read_latest_clock(&self) -> Result<ClockReading, ApiError> {
+        self.read_clock_within(MAX_RETRY_READING_AGE).await
+    }
+
+    /// Returns a checkpoint that was the latest less than `max_age` before this call, or later.
+    pub(crate) async fn read_clock_within(
+        &self,
+        max_age: Duration,
+    ) -> Result<ClockReading, ApiError> {
         let called_at = Instant::now();
         self.find_clock_reading(|reading| {
-            reading.latest_at.is_some_and(|latest_at| latest_at + MAX_RETRY_READING_AGE > called_at)
+            reading.latest_at.is_some_and(|latest_at| latest_at + max_age >= called_at)
         })
         .await
     }

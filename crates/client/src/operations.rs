@@ -15,7 +15,8 @@ use bytes::Bytes;
 use crate::failure::{Failure, accept_field, check_match, mark_undecided};
 use crate::retry::Retry;
 use crate::server::Server;
-use crate::{Client, SharedReceipt, Wallet};
+use crate::signing::{WalletSigner, sign_operation};
+use crate::{Client, SharedReceipt};
 
 pub(crate) fn encode_operation(signed: &SignedOperation) -> Result<Bytes, ApiError> {
     // An oversized message would end the stream that other operations share.
@@ -29,8 +30,9 @@ impl Client {
     /// Returns the operation's verified receipt, once its epoch is certified. Every attempt sends
     /// the same bytes. Concurrent calls are batched onto one stream.
     ///
-    /// After an error that is not retriable, this signing never executes. The chain has signed such
-    /// an error, unless this client has found the operation malformed.
+    /// After an error that is not retriable, this signing never executes. If this client chose its
+    /// time for a given transfer id, nor does an earlier signing of the id with the default lifetime.
+    /// The chain has signed such an error, unless this client has found the operation malformed.
     pub async fn submit(&self, operation: SignedOperation) -> Result<OperationReceipt, ApiError> {
         let mut retry = Retry::new(&self.caller, Some(operation.operation.chain));
         self.run_submission(&operation, &mut retry, None).await
@@ -63,7 +65,7 @@ impl Client {
     /// refusal, and it holds for every earlier signing with the default lifetime.
     pub async fn submit_with_renewal(
         &self,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         signed: SignedOperation,
     ) -> Result<OperationReceipt, ApiError> {
         use ErrorCode::{InvalidAddress, InvalidSignature, TransferIdConflict};
@@ -98,7 +100,7 @@ impl Client {
             self.read_clock().await.map_err(mark_undecided)?;
             let valid_until_ms = self.choose_from_cached_clock(transfer_id).await?;
             let renewed = Operation { valid_until_ms, ..operation };
-            self.submit(wallet.sign_operation(self.get_network_id(), renewed)).await
+            self.submit(sign_operation(wallet, self.get_network_id(), renewed).await?).await
         };
         Box::pin(renewal).await
     }
@@ -110,14 +112,14 @@ impl Client {
 
     async fn execute_action(
         &self,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         chain: ChainId,
         transfer_id: TransferId,
         action: Action,
     ) -> Result<OperationReceipt, ApiError> {
-        wallet.check_unless_executed(self, chain, transfer_id, &action).await?;
+        self.check_unless_executed(wallet.get_address(), chain, transfer_id, &action).await?;
         // The renewal covers another client's later time, so a cached checkpoint suffices.
-        let signed = wallet.sign_unchecked(self, chain, transfer_id, action).await?;
+        let signed = self.sign_unchecked(wallet, chain, transfer_id, action).await?;
         self.submit_with_renewal(wallet, signed).await
     }
 
@@ -125,7 +127,7 @@ impl Client {
     /// `transfer_id`.
     pub async fn withdraw(
         &self,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         source: ChainId,
         transfer_id: TransferId,
         outputs: Vec<Output>,
@@ -137,7 +139,7 @@ impl Client {
     /// Like [`Self::withdraw`], for a payment on one chain.
     pub async fn transfer(
         &self,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         chain: ChainId,
         transfer_id: TransferId,
         recipient: Address,
@@ -151,7 +153,7 @@ impl Client {
     /// Like [`Self::withdraw`], to create or mint a token. `wallet` is the token authority.
     pub async fn issue_token(
         &self,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         chain: ChainId,
         transfer_id: TransferId,
         recipient: Address,
@@ -164,7 +166,7 @@ impl Client {
     /// Like [`Self::withdraw`], to pass the token authority from `wallet` to `authority`.
     pub async fn set_token_authority(
         &self,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         chain: ChainId,
         transfer_id: TransferId,
         authority: Address,

@@ -4,10 +4,11 @@ use buttonwood_api::field::{decode_field, encode_field};
 use buttonwood_api::proto;
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain_rules::ChainRulesStatus;
-use buttonwood_protocol::{ChainId, PolicyUpdate, VersionedPolicy};
+use buttonwood_protocol::{ChainId, PolicyUpdate, VersionedPolicy, WalletMessage, WalletRequest};
 
+use crate::Client;
 use crate::failure::accept_field;
-use crate::{Client, Wallet};
+use crate::signing::{PreparedMessage, WalletSigner};
 
 impl Client {
     /// No proof covers the result.
@@ -32,12 +33,38 @@ impl Client {
     /// `next.version` must follow the current version. Repeating the latest update succeeds.
     pub async fn set_claim_policy(
         &self,
-        token_authority: &Wallet,
+        token_authority: &dyn WalletSigner,
         chain: ChainId,
         next: VersionedPolicy,
     ) -> Result<(), ApiError> {
-        let (network, key) = (self.get_network_id(), token_authority.get_key());
-        let update = &encode_field(&PolicyUpdate::sign(chain, next, network, key));
+        let prepared = self.prepare_policy(token_authority, chain, next.clone())?;
+        let signature = token_authority.sign_message(prepared.get_message()).await?;
+        let signer = token_authority.get_wallet_key();
+        self.send_policy_update(PolicyUpdate { signer, chain, next, signature }).await
+    }
+
+    /// Like [`Self::set_claim_policy`], but signs and sends nothing.
+    pub fn prepare_policy(
+        &self,
+        token_authority: &dyn WalletSigner,
+        chain: ChainId,
+        next: VersionedPolicy,
+    ) -> Result<PreparedMessage, ApiError> {
+        let (network, signer) = (self.get_network_id(), token_authority.get_wallet_key());
+        PreparedMessage::new(WalletMessage {
+            network,
+            signer,
+            request: WalletRequest::Policy { chain, next },
+        })
+    }
+
+    pub async fn submit_prepared_policy(&self, prepared: &PreparedMessage) -> Result<(), ApiError> {
+        self.check_network(prepared)?;
+        self.send_policy_update(prepared.to_policy_update()?).await
+    }
+
+    async fn send_policy_update(&self, update: PolicyUpdate) -> Result<(), ApiError> {
+        let (chain, update) = (update.chain, &encode_field(&update));
         let call = self.caller.call(Some(chain), |server| async move {
             let request = proto::SetClaimPolicyRequest { update: update.clone() };
             Ok(server.stub.set_claim_policy(request).await.map(drop)?)

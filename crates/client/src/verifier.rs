@@ -56,14 +56,21 @@ impl ClockReading {
 }
 
 pub(crate) async fn fetch_network_info(server: &Server) -> Result<NetworkInfo, Failure> {
-    let request =
-        proto::GetNetworkInfoRequest { protocol_version: buttonwood_api::CLIENT_PROTOCOL_VERSION };
+    accept_field(request_network_info(server, false).await?.try_into())
+}
+
+async fn request_network_info(
+    server: &Server,
+    is_refresh: bool,
+) -> Result<proto::GetNetworkInfoResponse, Failure> {
+    let protocol_version = buttonwood_api::CLIENT_PROTOCOL_VERSION;
+    let request = proto::GetNetworkInfoRequest { protocol_version, is_refresh };
     let response = server.stub.get_network_info(request).await.map_err(|error| {
         // It precedes every signing, so a forged error could pass for that of a repeated payment.
         let failure = Failure::from(error);
         Failure { error: mark_undecided(failure.error), ..failure }
     })?;
-    accept_field(response.into_owned().try_into())
+    Ok(response.into_owned())
 }
 
 impl Verifier {
@@ -109,9 +116,7 @@ impl Verifier {
     /// Verifies `info`, and adopts its later registry entries and checkpoint time.
     pub fn accept_network_info(&self, info: &NetworkInfo) -> Result<(), Failure> {
         if info.genesis != self.genesis {
-            let (found, expected) = (info.genesis.compute_network_id(), self.network);
-            let cause = format!("the server is in network {found}, not {expected}");
-            return Err(Failure::from_invalid_response(cause));
+            self.check_network(info.genesis.compute_network_id())?;
         }
         let mut registry = self.registry.lock();
         // A recovery may have lost entries that this client has read. Nodes follow the same rule.
@@ -161,6 +166,26 @@ impl Verifier {
         self.accept_network_info(&info)?;
         self.confirm_clock_reading(&info, requested_at);
         Ok(info)
+    }
+
+    /// [`Self::load_network_info`] without the genesis and the nodes, which take megabytes in a large network.
+    /// Returns whether the server has reached the aggregator.
+    pub async fn load_latest_state(&self, server: &Server) -> Result<bool, Failure> {
+        let requested_at = Instant::now();
+        let response = request_network_info(server, true).await?;
+        self.check_network(response.network_id.parse().map_err(Failure::from_invalid_response)?)?;
+        let info = accept_field(NetworkInfo::from_response(response, self.genesis.clone()))?;
+        self.accept_network_info(&info)?;
+        self.confirm_clock_reading(&info, requested_at);
+        Ok(info.checkpoint.is_some())
+    }
+
+    fn check_network(&self, found: NetworkId) -> Result<(), Failure> {
+        if found == self.network {
+            return Ok(());
+        }
+        let cause = format!("the server is in network {found}, not {}", self.network);
+        Err(Failure::from_invalid_response(cause))
     }
 
     /// Runs `check`. A failure may be due to a registry version or key rotation that is not known
@@ -226,7 +251,7 @@ impl Verifier {
         }
         let refresh =
             last_refresh.insert(Refresh { started_at: Instant::now(), has_succeeded: false });
-        self.load_network_info(server).await?;
+        self.load_latest_state(server).await?;
         refresh.has_succeeded = true;
         Ok(true)
     }

@@ -1,16 +1,19 @@
 //! A wallet's key and address, and the signing of its operations.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use buttonwood_messages::ApiError;
+use buttonwood_messages::signed_answers::MAX_REFUSAL_EXTENSION_MS;
 use buttonwood_protocol::{
     Action, Address, ChainId, NetworkId, Operation, SecretKey, SignedOperation, TransferId,
+    WalletKey, WalletMessage, WalletSignature,
 };
 use foldhash::HashMap;
-use tokio::time::sleep;
 
-use crate::failure::mark_undecided;
-use crate::{Client, DESTINATION_TIMEOUT};
+use crate::Client;
+use crate::signing::{BoxFuture, WalletSigner};
 
 /// How long an operation from [`Wallet::sign_action`] stays valid.
 pub const DEFAULT_OPERATION_LIFETIME: Duration = Duration::from_secs(300);
@@ -24,25 +27,40 @@ pub fn generate_transfer_id() -> TransferId {
 /// Between one and two times this many of a client's latest signings are remembered.
 const MAX_GENERATION_SIGNINGS: usize = 32_768;
 
-/// The last `valid_until_ms` of each transfer id, in the current and in the previous generation.
 #[derive(Default)]
-pub(crate) struct SigningTimes([HashMap<TransferId, u64>; 2]);
+pub(crate) struct SigningTimes {
+    /// The last `valid_until_ms` of each transfer id, in the current and in the previous generation.
+    generations: [HashMap<TransferId, u64>; 2],
+    /// The latest `valid_until_ms` values that were chosen for ids which another client may have signed.
+    retry_times_ms: BTreeSet<u64>,
+}
 
 impl SigningTimes {
     fn get_last_ms(&self, transfer_id: TransferId) -> Option<u64> {
-        self.0.iter().find_map(|generation| generation.get(&transfer_id).copied())
+        self.generations.iter().find_map(|generation| generation.get(&transfer_id).copied())
     }
 
     pub fn choose_next_ms(&mut self, transfer_id: TransferId, default_ms: u64) -> u64 {
         let last_ms = self.get_last_ms(transfer_id).unwrap_or(0);
         let valid_until_ms = default_ms.max(last_ms.saturating_add(1));
-        let [current, previous] = &mut self.0;
+        let [current, previous] = &mut self.generations;
         if current.len() >= MAX_GENERATION_SIGNINGS {
             *previous = std::mem::take(current);
         }
         current.insert(transfer_id, valid_until_ms);
         valid_until_ms
     }
+
+    pub fn record_retry_time(&mut self, valid_until_ms: u64) {
+        self.retry_times_ms.insert(valid_until_ms);
+        if self.retry_times_ms.len() > MAX_GENERATION_SIGNINGS {
+            self.retry_times_ms.pop_first();
+        }
+    }
+}
+
+fn add_default_lifetime(time_ms: u64) -> u64 {
+    time_ms.saturating_add(DEFAULT_OPERATION_LIFETIME.as_millis() as u64)
 }
 
 impl Client {
@@ -53,13 +71,29 @@ impl Client {
         }
     }
 
+    /// Returns the time up to which a refusal of `operation` must cover its transfer id. If this
+    /// client chose its time, another may have signed the id earlier, but from a later checkpoint.
+    pub(crate) async fn choose_refuse_until_ms(
+        &self,
+        &Operation { valid_until_ms, .. }: &Operation,
+    ) -> Result<u64, ApiError> {
+        if !self.signing_times.lock().retry_times_ms.contains(&valid_until_ms) {
+            return Ok(valid_until_ms);
+        }
+        let time_ms = self.read_clock_within(Duration::ZERO).await?.time_ms;
+        let max_ms = valid_until_ms.saturating_add(MAX_REFUSAL_EXTENSION_MS);
+        Ok(add_default_lifetime(time_ms).clamp(valid_until_ms, max_ms))
+    }
+
     /// Returns the time until which a new signing of `transfer_id` is valid:
     /// [`DEFAULT_OPERATION_LIFETIME`] after the latest checkpoint. It is strictly later than this
-    /// client's last choice, and not earlier than another client's first choice of over 1 s ago.
-    /// A chain's refusal covers every signing of the id up to the refused one's time.
+    /// client's last choice. If this client submits that signing, a final error also holds for every
+    /// earlier signing of the id with at most that lifetime.
     pub async fn choose_valid_until_ms(&self, transfer_id: TransferId) -> Result<u64, ApiError> {
         self.read_latest_clock().await?;
-        self.choose_from_cached_clock(transfer_id).await
+        let valid_until_ms = self.choose_from_cached_clock(transfer_id).await?;
+        self.signing_times.lock().record_retry_time(valid_until_ms);
+        Ok(valid_until_ms)
     }
 
     /// Uses a checkpoint that was read within a minute.
@@ -68,8 +102,7 @@ impl Client {
         transfer_id: TransferId,
     ) -> Result<u64, ApiError> {
         // With the time since that checkpoint added, a later process could choose an earlier time.
-        let lifetime_ms = DEFAULT_OPERATION_LIFETIME.as_millis() as u64;
-        let default_ms = self.read_clock().await?.time_ms.saturating_add(lifetime_ms);
+        let default_ms = add_default_lifetime(self.read_clock().await?.time_ms);
         Ok(self.signing_times.lock().choose_next_ms(transfer_id, default_ms))
     }
 }
@@ -105,9 +138,7 @@ impl Wallet {
         operation.sign(network, &self.key)
     }
 
-    /// Signs `action`, valid for [`DEFAULT_OPERATION_LIFETIME`] of checkpoint time. It refuses a
-    /// withdrawal that fails [`Client::check_destinations`], unless `transfer_id` has executed. That
-    /// error is retriable whatever its code, because an earlier signing of the id may still execute.
+    /// [`Client::sign_action`] with `transfer_id`.
     pub async fn sign_action(
         &self,
         client: &Client,
@@ -115,12 +146,10 @@ impl Wallet {
         transfer_id: TransferId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
-        self.check_unless_executed(client, chain, transfer_id, &action).await?;
-        client.read_latest_clock().await.map_err(mark_undecided)?;
-        self.sign_unchecked(client, chain, transfer_id, action).await
+        client.sign_action(self, chain, Some(transfer_id), action).await
     }
 
-    /// Like [`Self::sign_action`] with a generated transfer id. That id has no earlier signing, so a
+    /// [`Client::sign_action`] with a generated transfer id. That id has no earlier signing, so a
     /// destination's refusal is final.
     pub async fn sign_new_action(
         &self,
@@ -128,50 +157,35 @@ impl Wallet {
         chain: ChainId,
         action: Action,
     ) -> Result<SignedOperation, ApiError> {
-        if let Action::Withdraw { outputs } = &action {
-            client.check_destinations(chain, outputs).await?;
-        }
-        self.sign_unchecked(client, chain, generate_transfer_id(), action).await
+        client.sign_action(self, chain, None, action).await
+    }
+}
+
+impl WalletSigner for Wallet {
+    fn get_wallet_key(&self) -> WalletKey {
+        WalletKey::Ed25519(self.key.get_public_key())
     }
 
-    pub(crate) async fn sign_unchecked(
-        &self,
-        client: &Client,
-        chain: ChainId,
-        transfer_id: TransferId,
-        action: Action,
-    ) -> Result<SignedOperation, ApiError> {
-        let valid_until_ms = client.choose_from_cached_clock(transfer_id).await?;
-        let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
-        Ok(self.sign_operation(client.get_network_id(), operation))
+    fn get_address(&self) -> Address {
+        self.address
     }
 
-    pub(crate) async fn check_unless_executed(
-        &self,
-        client: &Client,
-        source: ChainId,
-        transfer_id: TransferId,
-        action: &Action,
-    ) -> Result<(), ApiError> {
-        let Action::Withdraw { outputs } = action else { return Ok(()) };
-        // Only the source is asked, so no destination can influence the result.
-        let fetch_receipt = || Box::pin(client.get_receipt(source, self.address, transfer_id));
-        let delayed_receipt = async {
-            sleep(DESTINATION_TIMEOUT).await;
-            fetch_receipt().await
-        };
-        let result = tokio::select! {
-            biased;
-            result = client.check_destinations(source, outputs) => result,
-            Ok(Some(_)) = delayed_receipt => Ok(()),
-        };
-        match result {
-            Err(error) if fetch_receipt().await.map_err(mark_undecided)?.is_none() => {
-                let message =
-                    format!("{}; an earlier signing of this id may still execute", error.message);
-                Err(mark_undecided(ApiError { message, ..error }))
-            }
-            _ => Ok(()),
-        }
+    fn get_invoice_salt(&self) -> [u8; 32] {
+        self.key.get_seed()
+    }
+
+    fn get_max_pending_signings(&self) -> usize {
+        usize::MAX
+    }
+
+    fn sign_message<'a>(
+        &'a self,
+        message: &'a WalletMessage,
+    ) -> BoxFuture<'a, Result<WalletSignature, ApiError>> {
+        Box::pin(async { Ok(message.sign(&self.key).into()) })
+    }
+
+    fn to_shared(&self) -> Arc<dyn WalletSigner> {
+        Arc::new(self.clone())
     }
 }

@@ -4,12 +4,36 @@ use std::collections::BTreeMap;
 
 use buttonwood_protocol::{Gap, Position};
 
+const CLASS_COUNT: usize = 3;
+
+/// A value of a [`RangeMap`], which counts the ranges of each class, so that no caller has to search for none.
+pub(crate) trait Classified: Copy {
+    /// Returns whether it belongs to each class.
+    fn get_classes(&self) -> [bool; CLASS_COUNT] {
+        [false; _]
+    }
+}
+
+impl Classified for () {}
+
+#[derive(Default)]
+struct ClassCounts([u32; CLASS_COUNT]);
+
+impl ClassCounts {
+    fn replace_value<T: Classified>(&mut self, removed: Option<&T>, added: Option<&T>) {
+        let [removed, added] = [removed, added].map(|it| it.map_or([false; _], T::get_classes));
+        for (class, count) in self.0.iter_mut().enumerate() {
+            *count = *count + u32::from(added[class]) - u32::from(removed[class]);
+        }
+    }
+}
+
 /// By start, the end and the value of each range.
-pub(crate) struct RangeMap<T>(BTreeMap<Position, (Position, T)>);
+pub(crate) struct RangeMap<T>(BTreeMap<Position, (Position, T)>, ClassCounts);
 
 impl<T> Default for RangeMap<T> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self(BTreeMap::new(), ClassCounts::default())
     }
 }
 
@@ -30,7 +54,7 @@ pub(crate) fn append_range(ranges: &mut Vec<Gap>, range: Gap) {
     }
 }
 
-impl<T: Copy> RangeMap<T> {
+impl<T: Classified> RangeMap<T> {
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -43,8 +67,31 @@ impl<T: Copy> RangeMap<T> {
         self.0.iter().map(|(&start, (end, value))| (Gap { start, end: *end }, value))
     }
 
-    pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = (Gap, &mut T)> {
-        self.0.iter_mut().map(|(&start, (end, value))| (Gap { start, end: *end }, value))
+    pub fn has_class(&self, class: usize) -> bool {
+        self.1.0[class] > 0
+    }
+
+    /// Visits the ranges in descending order.
+    pub fn modify_values(&mut self, mut modify: impl FnMut(Gap, &mut T)) {
+        for (&start, (end, value)) in self.0.iter_mut().rev() {
+            let previous = *value;
+            modify(Gap { start, end: *end }, value);
+            self.1.replace_value(Some(&previous), Some(value));
+        }
+    }
+
+    /// Returns the end of the last range, or position 0.
+    pub fn get_end(&self) -> Position {
+        self.0.last_key_value().map_or(Position(0), |(_, (end, _))| *end)
+    }
+
+    /// Replaces the range that has the same start, or with `None` removes it.
+    fn set_range(&mut self, Gap { start, end }: Gap, value: Option<T>) {
+        let removed = match value {
+            Some(value) => self.0.insert(start, (end, value)),
+            None => self.0.remove(&start),
+        };
+        self.1.replace_value(removed.as_ref().map(|(_, value)| value), value.as_ref());
     }
 
     /// Returns the parts within `bounds`, in ascending order.
@@ -70,8 +117,11 @@ impl<T: Copy> RangeMap<T> {
 
     /// Gives `value` to the parts of `bounds` that have none.
     pub fn fill_range(&mut self, bounds: Gap, value: T) {
+        if (self.get_end()..bounds.end).contains(&bounds.start) {
+            return self.set_range(bounds, Some(value));
+        }
         for part in self.list_uncovered(bounds) {
-            self.0.insert(part.start, (part.end, value));
+            self.set_range(part, Some(value));
         }
     }
 
@@ -87,15 +137,12 @@ impl<T: Copy> RangeMap<T> {
             let (&start, &(end, value)) =
                 self.0.range(..=part.start).next_back().expect("a range covers the part");
             if start < part.start {
-                self.0.insert(start, (part.start, value));
+                self.set_range(Gap { start, end: part.start }, Some(value));
             }
             if part.end < end {
-                self.0.insert(part.end, (end, value));
+                self.set_range(Gap { start: part.end, end }, Some(value));
             }
-            match replace(value) {
-                Some(value) => self.0.insert(part.start, (part.end, value)),
-                None => self.0.remove(&part.start),
-            };
+            self.set_range(part, replace(value));
         }
     }
 
@@ -108,6 +155,8 @@ impl<T: Copy> RangeMap<T> {
                 None => merged.push((range, value)),
             }
         }
+        self.1 = ClassCounts::default();
+        merged.iter().for_each(|(_, value)| self.1.replace_value(None, Some(value)));
         self.0 =
             merged.into_iter().map(|(range, value)| (range.start, (range.end, value))).collect();
     }
@@ -116,6 +165,17 @@ impl<T: Copy> RangeMap<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Classified for u32 {
+        fn get_classes(&self) -> [bool; CLASS_COUNT] {
+            [*self == 0, *self >= 10, true]
+        }
+    }
+
+    fn check_counts(map: &RangeMap<u32>) {
+        let count_class = |class: usize| map.iter().filter(|it| it.1.get_classes()[class]).count();
+        assert_eq!(map.1.0.map(|count| count as usize), [0, 1, 2].map(count_class));
+    }
 
     #[test]
     fn every_sequence_of_three_changes_matches_an_array() {
@@ -149,6 +209,11 @@ mod tests {
                 }
             }
             assert_eq!(actual, expected);
+            check_counts(&map);
+            map.modify_values(|range, value| *value *= range.start.0 as u32);
+            check_counts(&map);
+            map.merge_neighbors(|(_, left), (_, right)| (left <= right).then_some(right));
+            check_counts(&map);
         }
     }
 }

@@ -11,6 +11,7 @@ use buttonwood_protocol::{
     SecretKey, TokenId, TokenListing, assign_issued_amounts,
 };
 use buttonwood_runtime::Host;
+use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
 use crate::error::{IoContext, refuse_spec};
@@ -26,6 +27,11 @@ use crate::{
     Deployment, DeploymentError, NetworkSpec, NodeAddresses, NodeConfig, RoleSettings,
     create_key_file,
 };
+
+/// Writing a node's files mostly waits for five syncs, and concurrent syncs share a commit of the file
+/// system's journal. So a large network is written by more threads than there are cores.
+const MAX_WRITER_THREADS: usize = 128;
+const NODES_PER_WRITER_THREAD: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct SigningKeys {
@@ -154,7 +160,7 @@ pub(crate) fn generate_spooled_files(
     if let Some(key) = token_authority_key {
         create_key_file(&root.join(layout::TOKEN_AUTHORITY_KEY_FILE), &key)?;
     }
-    chains.par_iter().try_for_each(|chain| {
+    chains.par_iter().with_max_len(1).try_for_each(|chain| {
         let path = root.join(get_chain_genesis_file(chain.chain));
         create_file(&path, &CHAIN_GENESIS.encode(network, &load_chain(chain, spool)?), PUBLIC_MODE)
     })?;
@@ -173,7 +179,13 @@ pub(crate) fn generate_spooled_files(
         create_file(&bundle.join(layout::NODE_RECORDS_FILE), &records, PUBLIC_MODE)?;
         create_file(&bundle.join(layout::GENESIS_FILE), &genesis, PUBLIC_MODE)
     })?;
-    nodes.par_iter().try_for_each(|node| write_node(root, node, &keys, &spec))?;
+    let write_nodes = || nodes.par_iter().try_for_each(|node| write_node(root, node, &keys, &spec));
+    let thread_count = (nodes.len() / NODES_PER_WRITER_THREAD).min(MAX_WRITER_THREADS);
+    let build_pool = || ThreadPoolBuilder::new().num_threads(thread_count).build().ok();
+    match (thread_count > rayon::current_num_threads()).then(build_pool).flatten() {
+        Some(pool) => pool.install(write_nodes)?,
+        None => write_nodes()?,
+    }
     for host_root in bundles.into_iter().chain([root]) {
         let node_directory = get_node_directory(host_root, NodeId::Gateway(0));
         let genesis_file = host_root.join(layout::GENESIS_FILE);
@@ -219,6 +231,8 @@ pub(crate) fn build_genesis(
     chains[0].allocations.truncate(own_count);
     let genesis_chains = (&chains, &spec.chains, &keys.chains)
         .into_par_iter()
+        // The largest chains are usually neighbours, which would share a thread.
+        .with_max_len(1)
         .map(|(chain, chain_spec, key)| {
             let state = load_chain(chain, spool)?.build_state().map_err(refuse_spec)?;
             let first_header = state.get_header().clone();

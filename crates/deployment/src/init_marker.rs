@@ -2,13 +2,14 @@
 //!
 //! Initializing empty disks a second time resets the network. An earlier copy of the deployment has the
 //! same bytes as the original had, so only the file system's metadata can tell the two apart. A snapshot has
-//! the same metadata too, and then only the log archive shows that the network has run.
+//! the same metadata too, so the marker also expires, and until then only the log archive shows that the
+//! network has run.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use buttonwood_archiver::fetch_archive_status;
 use buttonwood_protocol::{GroupId, NodeId, list_replicas};
@@ -19,6 +20,9 @@ use crate::error::{IoContext, refuse_change};
 use crate::files::{PUBLIC_MODE, create_file, get_parent};
 use crate::retry::retry_until;
 use crate::{Deployment, DeploymentError, Operator, layout};
+
+/// An older marker may be in a snapshot, or in an original whose copy has initialized the network.
+const MARKER_LIFETIME: Duration = Duration::from_secs(6 * 3_600);
 
 /// Returns the inode number and creation time of `marker`, and of its directory, which a hard link lacks.
 fn describe_inodes(marker: &Path) -> io::Result<String> {
@@ -48,14 +52,24 @@ impl Deployment {
         }
         let path = self.get_root().join(layout::UNINITIALIZED_MARKER);
         let recorded = fs::read_to_string(&path).with_path("read", &path)?;
-        if recorded == describe_inodes(&path).with_path("read", &path)? {
+        let written_at =
+            fs::metadata(&path).and_then(|it| it.modified()).with_path("read", &path)?;
+        let age = SystemTime::now().duration_since(written_at).unwrap_or_default();
+        let (cause, other_directories) = if recorded
+            != describe_inodes(&path).with_path("read", &path)?
+        {
+            let cause = "is a copy of a generated directory, or is from release 0.2.0 or earlier";
+            (cause.to_owned(), "the directory that this one was copied from")
+        } else if age > MARKER_LIFETIME {
+            let hours = MARKER_LIFETIME.as_secs() / 3_600;
+            (format!("was generated over {hours} hours ago"), "its earlier copies")
+        } else {
             return Ok(());
-        }
+        };
         Err(refuse_change(format!(
-            "{} is a copy of a generated directory, or is from release 0.2.0 or earlier, so it cannot \
-             show that the network was never initialized, and a second initialization would reset \
-             every balance; if the network has ever run, recover it from a backup; otherwise pass \
-             --force, and delete the directory that this one was copied from",
+            "{} {cause}, so it cannot show that the network was never initialized, and a second \
+             initialization would reset every balance; if the network has ever run, recover it from \
+             a backup; otherwise pass --force, and delete {other_directories}",
             self.get_root().display()
         )))
     }

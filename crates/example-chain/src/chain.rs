@@ -180,6 +180,7 @@ impl Chain {
         for Withdrawal { destination, .. } in &withdrawals {
             ensure!(registry.get_chain(*destination).is_some(), "there is no chain {destination}");
             ensure!(!registry.is_chain_closed(*destination), "chain {destination} is closed");
+            ensure!(!registry.is_chain_draining(*destination), "chain {destination} is draining");
         }
         let (height, mut input) = (
             header.height.next(),

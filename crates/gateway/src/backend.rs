@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{ChainReply, ClientRequest};
+use buttonwood_messages::recovery::AcceptedLoss;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{ChainId, Genesis, NodeId, Registry};
 use futures::future::BoxFuture;
@@ -55,6 +56,11 @@ pub trait Backend: Send + Sync + 'static {
     /// As [`Self::fetch_network_status`], but it may leave out the chains.
     fn fetch_checkpoint_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
         self.fetch_network_status()
+    }
+
+    /// Returns the network's first recovery that the aggregator has recorded.
+    fn fetch_first_loss(&self) -> BoxFuture<'_, Result<Option<AcceptedLoss>, ApiError>> {
+        Box::pin(async { Err(ApiError::new(ErrorCode::Unavailable, "there is no aggregator")) })
     }
 
     fn list_nodes(&self) -> Vec<NodeId>;

@@ -111,7 +111,7 @@ impl Lane {
             WaitForCredits(_) => Some(Self::Waits),
             ReadEpochs(_) | ReadTransfers(_) | ContinueTransfers(_) | GetGenesisChunk(_) => None,
             GetStatement(_) | ListStatementEntries(_) => None,
-            GetReplicaStatus(_) | SetClaimPolicy(_) => None,
+            GetReplicaStatus(_) | SetClaimPolicy(_) | SubmitRefund(_) | FindLastExits(_) => None,
             _ => Some(Self::Reads),
         }
     }

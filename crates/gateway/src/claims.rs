@@ -26,7 +26,7 @@ use crate::gateway::{CallResult, Gateway, WINDOWED_CALL_TIMEOUT, refuse_reply};
 
 /// Beyond this size, a proof counts by its bytes if that is more than by its exits.
 const SMALL_PROOF_BYTES: usize = 4 << 10;
-const PROOF_BYTES_PER_ITEM: usize = 128;
+pub(crate) const PROOF_BYTES_PER_ITEM: usize = 128;
 /// A proof that counts by its bytes holds its items this long unless the chain accepts it. A chain
 /// rejects one within milliseconds, so the limit in flight alone would not bound their rate.
 const FAILED_PROOF_HOLD_DURATION: Duration = Duration::from_secs(1);

@@ -21,7 +21,8 @@ impl Gateway {
             let nonce = parse_text("answer_nonce", &request.answer_nonce)?;
             // It waits for an epoch, so it must not hold a slot in the client's window of reads.
             let permit = self.admission.try_acquire(client, chain, item_count)?;
-            let call = ConfirmOperation { encoded: request.encoded, nonce };
+            let (encoded, refuse_until_ms) = (request.encoded, request.refuse_until_ms);
+            let call = ConfirmOperation { encoded, refuse_until_ms, nonce };
             self.call_admitted(&permit, None, call).await
         };
         // An earlier attempt may have executed the operation, or still can.

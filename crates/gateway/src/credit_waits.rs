@@ -11,6 +11,7 @@ use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::credit_waits::{MAX_CREDIT_WAIT, WaitForCredits, WaitOutcome};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, ClaimReceipt, Exit, ReturnReceipt};
+use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -93,6 +94,12 @@ impl Gateway {
         deadline: Instant,
     ) -> CallResult<Vec<(usize, ExitOutcome)>> {
         let Permit { client, chain, .. } = *permit;
+        if self.backend.get_registry().is_chain_retired(chain) {
+            let refunds = Box::pin(self.take_refunds(client, pending)).await;
+            if !refunds.is_empty() {
+                return Ok(refunds);
+            }
+        }
         let reply = loop {
             let start_time = Instant::now();
             let min_end_time = start_time + MIN_REGISTRATION_TIME;
@@ -132,6 +139,23 @@ impl Gateway {
         let outcomes = outcomes.collect::<Option<_>>().ok_or_else(|| refuse_reply(chain))?;
         *pending = remaining.into_iter().flatten().collect();
         Ok(outcomes)
+    }
+
+    /// Removes those of `pending` whose source proves their refund.
+    async fn take_refunds(
+        &self,
+        client: ClientId,
+        pending: &mut PendingExits,
+    ) -> Vec<(usize, ExitOutcome)> {
+        let answers =
+            join_all(pending.iter().map(|(_, exit)| self.find_refund(client, exit))).await;
+        let (mut answers, mut refunds) = (answers.into_iter(), Vec::new());
+        pending.retain(|(index, _)| {
+            let Some(Ok(Some(receipt))) = answers.next() else { return true };
+            refunds.push((*index, ExitOutcome::Returned(receipt)));
+            false
+        });
+        refunds
     }
 
     /// Gives each exit of `request` one result. An exit counts toward its destination's share until then.

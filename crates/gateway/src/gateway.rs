@@ -6,7 +6,8 @@ use std::time::Duration;
 use buttonwood_api::proto;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ChainRequest, ClientId, ClientRequest};
-use buttonwood_messages::health::DeliverySurvey;
+use buttonwood_messages::health::{ArchiveHealth, DeliverySurvey};
+use buttonwood_messages::recovery::AcceptedLoss;
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_metrics::LabeledCounter;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, SignedTlsCertificate};
@@ -50,6 +51,8 @@ pub(crate) struct Gateway {
     pub searches: Searches,
     pub status_fetches: SharedFetch<Result<Arc<NetworkStatus>, ApiError>>,
     pub checkpoint_fetches: SharedFetch<Result<NetworkStatus, ApiError>>,
+    pub archive_fetches: SharedFetch<ArchiveHealth>,
+    pub loss_fetches: SharedFetch<Result<Option<AcceptedLoss>, ApiError>>,
     pub replica_reports: ReplicaReportCache,
     /// `None` until the first has ended, and on a replica's port.
     pub survey: tokio::sync::watch::Sender<Option<DeliverySurvey>>,
@@ -81,6 +84,8 @@ impl Gateway {
             searches: Searches::default(),
             status_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
             checkpoint_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
+            archive_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
+            loss_fetches: SharedFetch::new(MIN_STATUS_INTERVAL),
             replica_reports: ReplicaReportCache::default(),
             survey: Default::default(),
             hub: Hub::default(),

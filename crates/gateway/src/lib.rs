@@ -56,6 +56,7 @@ mod transfer_page;
 mod unary;
 mod unclaimed;
 mod wallet_records;
+mod wind_down;
 
 use std::io;
 use std::sync::Arc;

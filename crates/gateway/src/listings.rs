@@ -77,7 +77,30 @@ impl Gateway {
         Ok(HistoryAnchor::Epoch { height, header_hash: certificate.header.compute_hash() })
     }
 
-    /// Fails with `NotFound` unless the chain holds `anchor`, or without one, an entry `id` of `wallet`.
+    /// Fails for an epoch from after a recovery, because the lost history may have issued the same 8-byte tokens.
+    async fn check_precedes_recoveries(
+        &self,
+        client: ClientId,
+        chain: ChainId,
+        height: Height,
+    ) -> CallResult<()> {
+        let fetch_loss = async { self.backend.fetch_first_loss().await };
+        let Some(loss) = self.loss_fetches.run_fetch(fetch_loss).await? else { return Ok(()) };
+        let call = GetCertificate { height: Some(height) };
+        let certificate = self.call_chain(client, chain, 1, call).await?;
+        if certificate.header.registry_version < loss.registry_version {
+            return Ok(());
+        }
+        let message = format!(
+            "page_token has 8 bytes, and names height {height} of chain {chain}, which a recovery \
+             may have used again; pass the entry's checked_page_token, as clients from release \
+             0.3.0 on do, or list the history again"
+        );
+        Err(ApiError::new(ErrorCode::NotFound, message).into())
+    }
+
+    /// Fails with `NotFound` unless the chain holds `anchor`, or without one, an entry `id` of `wallet` that
+    /// no recovery can have replaced.
     async fn check_history_token(
         &self,
         client: ClientId,
@@ -100,9 +123,13 @@ impl Gateway {
                 reference: None,
             };
             let page = self.call_chain(client, chain, 1, call).await?;
-            page.entries.items.first().is_some_and(|entry| {
-                entry.id == id && anchor.is_none_or(|it| it == HistoryAnchor::from_entry(entry))
-            })
+            match (page.entries.items.first().filter(|entry| entry.id == id), anchor) {
+                (None, _) => false,
+                (Some(entry), Some(anchor)) => anchor == HistoryAnchor::from_entry(entry),
+                (Some(entry), None) => {
+                    return self.check_precedes_recoveries(client, chain, entry.height).await;
+                }
+            }
         };
         if is_valid {
             return Ok(());

@@ -92,7 +92,12 @@ impl Gateway {
                 terms: OutputTerms::Final,
             }]
         };
-        let action = self.call_chain(client, source, 1, call).await?;
+        let signed = self.call_chain(client, source, 1, call).await?;
+        let holder_count = signed.as_ref().map_or(0, |it| it.signer.get_holders().len() as u32);
+        let signing_keys =
+            signed.iter().flat_map(|it| it.signer.list_signing_holders(&it.signature));
+        let signing_keys = signing_keys.map(ToString::to_string).collect();
+        let action = signed.map(|signed| signed.operation.action);
         let sets_records = matches!(action, Some(Action::SetRecords { .. }));
         let sets_wallet_rules =
             matches!(action, Some(Action::SetWallet { .. } | Action::RequireOpenWallets { .. }));
@@ -125,6 +130,8 @@ impl Gateway {
             mint,
             sets_records,
             sets_wallet_rules,
+            signing_keys,
+            holder_count,
             new_token_authority: new_authority.map(|it| it.to_string()).unwrap_or_default(),
         })
     }

@@ -8,12 +8,18 @@ use buttonwood_api::{NetworkHealth, check_protocol_version, proto};
 use buttonwood_messages::ApiError;
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::health::{NetworkProblem, NetworkProblemKind};
+use buttonwood_messages::health::{
+    ArchiveHealth, ArchiveHealthService, NetworkProblem, NetworkProblemKind,
+};
+use buttonwood_protocol::NodeId;
+use buttonwood_transport::RpcClient;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 
 use crate::gateway::{CallResult, Gateway};
 
+/// The archiver is at another site. A silent one delays a status by at most twice this.
+const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// However many clients ask, fetches of the network status are spaced by at least this.
 pub(crate) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// On a replica's port, each chain of the status adds this to the spacing. Its clients then use about half
@@ -45,13 +51,27 @@ impl Gateway {
         let mut health = NetworkHealth::from(status);
         let needs_survey = scope != proto::ReplicaScope::REPLICA_SCOPE_NONE
             && self.backend.get_hub_context().is_some();
-        let (_, problem) = tokio::join!(
+        let (_, problem, archive) = tokio::join!(
             self.replica_reports.add_reports(&*self.backend, &mut health, scope),
-            OptionFuture::from(needs_survey.then(|| self.wait_for_first_survey()))
+            OptionFuture::from(needs_survey.then(|| self.wait_for_first_survey())),
+            OptionFuture::from(needs_survey.then(|| self.fetch_archive_health()))
         );
+        health.archive = archive.flatten();
         health.status.problems.extend(problem.and_then(Result::err));
         health.survey = self.survey.borrow().clone().unwrap_or_default();
         Ok(health)
+    }
+
+    async fn fetch_archive_health(&self) -> Option<ArchiveHealth> {
+        let endpoint = &self.backend.get_hub_context()?.endpoint;
+        endpoint.get_directory().get_record(NodeId::Archiver)?;
+        let fetch = async {
+            let archiver = RpcClient::<ArchiveHealthService>::new(endpoint, NodeId::Archiver);
+            // The transport's error can name the archiver's address.
+            let result = archiver.call(&(), ARCHIVER_TIMEOUT).await;
+            result.unwrap_or_else(|_| ArchiveHealth::from_call_error("the gateway's call failed"))
+        };
+        Some(self.archive_fetches.run_fetch(fetch).await)
     }
 
     pub async fn wait_for_first_survey(&self) -> Result<(), NetworkProblem> {
@@ -98,10 +118,14 @@ impl Gateway {
         // A client can verify the checkpoint only with the registry version that it names.
         let checkpoint = checkpoint
             .filter(|signed| signed.checkpoint.registry_version <= registry.get_version());
+        if request.is_refresh {
+            let checkpoint = checkpoint.as_ref();
+            return Ok(proto::GetNetworkInfoResponse::new(None, &registry, checkpoint, Vec::new()));
+        }
         let nodes = backend.list_nodes().into_iter();
         let nodes = nodes.filter_map(|node| Some((node, backend.get_public_address(node)?)));
         Ok(proto::GetNetworkInfoResponse::new(
-            &*backend.load_genesis().await?,
+            Some(&*backend.load_genesis().await?),
             &registry,
             checkpoint.as_ref(),
             nodes.collect(),

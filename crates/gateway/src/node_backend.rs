@@ -8,6 +8,7 @@ use buttonwood_messages::aggregator::{
     NetworkStatus,
 };
 use buttonwood_messages::chain::{CALL_TIMEOUT, ChainReply, ClientId, ClientRequest};
+use buttonwood_messages::recovery::{AcceptedLoss, GetLosses};
 use buttonwood_messages::{ApiError, Call, ErrorCode};
 use buttonwood_node::{AggregatorCallError, NodeContext};
 use buttonwood_protocol::{ChainId, Genesis, GroupId, NodeId, Registry};
@@ -98,13 +99,13 @@ impl NodeBackend {
         })
     }
 
-    async fn fetch_status(
+    async fn call_aggregator<C: Call<AggregatorRequest, AggregatorReply>>(
         &self,
-        call: impl Call<AggregatorRequest, AggregatorReply, Output = NetworkStatus>,
-    ) -> Result<NetworkStatus, ApiError> {
+        call: C,
+    ) -> Result<C::Output, ApiError> {
         let aggregator = &self.context.aggregator;
         let message = match aggregator.call(call).await {
-            Ok(status) => return Ok(status),
+            Ok(output) => return Ok(output),
             Err(AggregatorCallError::Refused(AggregatorError::NotLeader { .. })) => {
                 format!("the aggregator has no leader: {}", aggregator.describe_failures())
             }
@@ -177,11 +178,15 @@ impl Backend for NodeBackend {
     }
 
     fn fetch_network_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
-        Box::pin(self.fetch_status(GetNetworkStatus))
+        Box::pin(self.call_aggregator(GetNetworkStatus))
     }
 
     fn fetch_checkpoint_status(&self) -> BoxFuture<'_, Result<NetworkStatus, ApiError>> {
-        Box::pin(self.fetch_status(GetCheckpointStatus))
+        Box::pin(self.call_aggregator(GetCheckpointStatus))
+    }
+
+    fn fetch_first_loss(&self) -> BoxFuture<'_, Result<Option<AcceptedLoss>, ApiError>> {
+        Box::pin(async { Ok(self.call_aggregator(GetLosses).await?.losses.first().copied()) })
     }
 
     fn list_nodes(&self) -> Vec<NodeId> {

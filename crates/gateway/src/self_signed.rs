@@ -82,7 +82,8 @@ impl Gateway {
         let (genesis, registry) = (self.backend.load_genesis().await?, self.backend.get_registry());
         let required = registry.get_protocol_version();
         buttonwood_api::check_protocol_version(request.protocol_version, required, "the registry")?;
-        let network = proto::GetNetworkInfoResponse::new(&genesis, &registry, None, Vec::new());
+        let network =
+            proto::GetNetworkInfoResponse::new(Some(&genesis), &registry, None, Vec::new());
         Ok(proto::GetTlsCertificateResponse {
             encoded_certificate: encode_field(&certificate),
             network: network.into(),

@@ -195,6 +195,11 @@ impl proto::Buttonwood for ApiService {
         list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
         get_records(GetRecordsRequest) -> GetRecordsResponse = get_records;
         get_wallet_states(GetWalletStatesRequest) -> GetWalletStatesResponse = get_wallet_states;
+        refund(RefundRequest) -> RefundResponse = refund;
+        find_last_exits(FindLastExitsRequest) -> FindLastExitsResponse = find_last_exits;
+        list_gaps(ListGapsRequest) -> ListGapsResponse = list_gaps;
+        list_chain_balances(ListChainBalancesRequest) -> ListChainBalancesResponse
+            = list_chain_balances;
         get_certificate(GetCertificateRequest) -> GetCertificateResponse = get_certificate;
         get_witness(GetWitnessRequest) -> GetWitnessResponse = get_witness;
         read_epochs(ReadEpochsRequest) -> ReadEpochsResponse = read_epochs;

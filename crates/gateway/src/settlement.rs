@@ -129,7 +129,9 @@ impl Gateway {
         over_quota: &[bool],
         deadlines: Deadlines,
     ) -> Vec<(usize, OutputStatus)> {
-        if self.backend.get_registry().lacks_replicas(destination) {
+        // No wait for a retired chain ends in a credit, and its sources know the refunds.
+        let is_retired = self.backend.get_registry().is_chain_retired(destination);
+        if !is_retired && self.backend.get_registry().lacks_replicas(destination) {
             let status = OutputStatus::ExitCertified(ClaimWait::ExternalDestination);
             return exits.iter().map(|(index, _)| (*index, status.clone())).collect();
         }
@@ -140,7 +142,7 @@ impl Gateway {
             exit.payment.claim_mode == ClaimMode::Automatic && !over_quota[*index]
         });
         let mut statuses = Vec::new();
-        if Instant::now() < deadlines.timeout {
+        if !is_retired && Instant::now() < deadlines.timeout {
             let wait = self.collect_credits(
                 &permit,
                 automatic.copied().collect(),

@@ -136,6 +136,9 @@ impl Gateway {
     ) -> CallResult<OutputStatus> {
         let destination = exit.destination;
         self.check_chain(destination).await?;
+        if let Some(receipt) = self.find_refund(client, &exit).await? {
+            return Ok(OutputStatus::Returned(receipt));
+        }
         if self.backend.get_registry().lacks_replicas(destination) {
             return Ok(OutputStatus::ExitCertified(ClaimWait::ExternalDestination));
         }

@@ -8,13 +8,13 @@ use std::time::Duration;
 use buttonwood_api::field::{parse_address, parse_chain, refuse_field};
 use buttonwood_api::listing::{format_page_token, parse_page_size, parse_page_token};
 use buttonwood_api::{ClaimWait, proto};
-use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId};
+use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, PolicyHold};
 use buttonwood_messages::listing::{
     CertifiedExit, CursorPage, EntryId, EntryKind, FilterUnclaimed, GetPolicyHolds,
     ListExitPositions, ListHistory, MAX_PAGE_ITEMS, MAX_PAGE_POSITIONS, Order, ReadExits,
 };
 use buttonwood_messages::{ApiError, Call, ErrorCode};
-use buttonwood_protocol::{Address, ChainId, Gap, Position};
+use buttonwood_protocol::{Address, ChainId, Exit, Gap, Position};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -299,17 +299,30 @@ impl Listing<'_> {
         if !exits.iter().map(|exit| (exit.source, exit.position)).eq(requested) {
             return Err(refuse_reply(source));
         }
-        if let Some(wait) = unserved_wait {
-            return Ok(certified.into_iter().map(|exit| (exit, wait.clone())).collect());
-        }
-        let holds = self.call_end((destination, source), count, GetPolicyHolds { exits }).await?;
-        if holds.len() != count {
-            return Err(refuse_reply(destination));
-        }
-        let add_wait = |(certified, hold): (CertifiedExit, _)| {
-            let wait = ClaimWait::new(&certified.exit, certified.is_over_quota, hold);
-            (certified, wait)
+        let mut waits = match unserved_wait {
+            Some(wait) => vec![wait; count],
+            None => {
+                let holds =
+                    certified.iter().zip(self.read_holds((destination, source), &exits).await?);
+                holds.map(|(it, hold)| ClaimWait::new(&it.exit, it.is_over_quota, hold)).collect()
+            }
         };
-        Ok(certified.into_iter().zip(holds).map(add_wait).collect())
+        if self.gateway.backend.get_registry().is_chain_retired(destination) {
+            let holds = waits.iter_mut().zip(self.read_holds((source, destination), &exits).await?);
+            let refunded = holds.filter(|(_, hold)| *hold == Some(PolicyHold::Returned));
+            refunded.for_each(|(wait, _)| *wait = ClaimWait::Returned);
+        }
+        Ok(certified.into_iter().zip(waits).collect())
+    }
+
+    /// Asks the first of `ends`, which are the two chains of `exits`.
+    async fn read_holds(
+        &self,
+        ends: (ChainId, ChainId),
+        exits: &[Exit],
+    ) -> CallResult<Vec<Option<PolicyHold>>> {
+        let holds =
+            self.call_end(ends, exits.len(), GetPolicyHolds { exits: exits.to_vec() }).await?;
+        (holds.len() == exits.len()).then_some(holds).ok_or_else(|| refuse_reply(ends.0))
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Action, Address, Amount, AnswerSignature, Certificate, CertifiedEpoch, ChainId, ClaimBundle,
-    ClaimReceipt, EpochTransfers, Exit, ExitTreeProof, Height, MAX_POLICY_ENTRIES, NodeId,
+    Address, Amount, AnswerSignature, Certificate, CertifiedEpoch, ChainId, ClaimBundle,
+    ClaimReceipt, EpochTransfers, Exit, ExitTreeProof, Gap, Height, MAX_POLICY_ENTRIES, NodeId,
     OperationReceipt, PolicyUpdate, Position, RegistryVersion, ReturnReceipt, SignedOperation,
     TokenId, TransferId, TransferKind, VersionedPolicy, WalletRecord,
 };
@@ -34,6 +34,7 @@ use crate::reply_limits::read_list;
 use crate::signed_answers::{ConfirmOperation, ConfirmedOutcome, GetSignedBalances};
 use crate::statement::{GetStatement, ListStatementEntries, StatementProgress};
 use crate::wallet_records::{GetRecords, GetWalletStates, MAX_READ_RECORDS, WalletStates};
+use crate::wind_down::{FindLastExits, ListChainBalances, ListGaps, MAX_LISTED_GAPS, SubmitRefund};
 use crate::{ApiError, ErrorCode};
 
 /// The most operations in one [`SubmitPacked`]. A chain executes them in order, in batches.
@@ -100,7 +101,7 @@ define_calls! {
     GetIncomingExits -> Option<ClaimBundle>,
     GetPendingClaim -> Option<Height>,
     GetDeliveryReport -> DeliveryReport,
-    GetAction -> Option<Action>,
+    GetAction -> Option<SignedOperation>,
     ListExitDestinations -> Vec<ChainId>,
     ListBalances -> BalancePage,
     ProveOperations -> ProvenItems,
@@ -123,6 +124,12 @@ define_calls! {
     ConfirmOperation -> ConfirmedOutcome,
     GetSignedBalances -> (Balances, AnswerSignature),
     GetWalletStates -> WalletStates,
+    SubmitRefund -> (),
+    FindLastExits -> Option<ClaimBundle>,
+    ListGaps -> #[borsh(deserialize_with = "read_list::<MAX_LISTED_GAPS, _, _>")]
+        Vec<Gap>,
+    ListChainBalances -> #[borsh(deserialize_with = "read_list::<MAX_PAGE_ITEMS, _, _>")]
+        Vec<(Address, TokenId, Amount)>,
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The
@@ -189,7 +196,7 @@ pub enum PolicyHold {
     /// A manual claim succeeds.
     #[error("the amount is below the destination's minimum for automatic claims of token {0}")]
     BelowMinimum(TokenId),
-    /// Only in a reply to [`GetPolicyHolds`]. It is final.
+    /// Only in a reply to [`GetPolicyHolds`], in which a source gives it for a refunded exit. It is final.
     #[error("the destination has returned it")]
     Returned,
 }

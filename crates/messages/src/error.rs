@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     CertificateError, ClaimError, Exit, LedgerError, OperationError, OutflowError, ParseError,
-    ReturnReceipt, SupplyError,
+    RefundError, ReturnReason, ReturnReceipt, SupplyError,
 };
 
 macro_rules! define_error_codes {
@@ -160,9 +160,14 @@ impl ApiError {
 
     pub fn from_return(receipt: Arc<ReturnReceipt>) -> Self {
         let (Exit { source, position, destination, .. }, reason) = (&receipt.exit, receipt.reason);
-        let message = format!(
-            "chain {destination} has returned position {position} of chain {source} to its sender: {reason}"
-        );
+        let message = match reason {
+            ReturnReason::RetiredDestination => format!(
+                "chain {source} has refunded position {position} to its sender: chain {destination} is retired"
+            ),
+            _ => format!(
+                "chain {destination} has returned position {position} of chain {source} to its sender: {reason}"
+            ),
+        };
         Self { return_receipt: Some(receipt), ..Self::new(ErrorCode::TransferReturned, message) }
     }
 
@@ -220,13 +225,17 @@ impl From<OperationError> for ApiError {
             OperationError::OutputCount(0)
             | OperationError::UnexpectedGuard
             | OperationError::ShortLifetime(_)
+            | OperationError::PartialSweep
             | OperationError::InvalidRecordChanges => ErrorCode::InvalidArgument,
             OperationError::OutputCount(_) => ErrorCode::RequestTooLarge,
             OperationError::ZeroAmount => ErrorCode::InvalidAmount,
             OperationError::SameChain(_)
             | OperationError::UnknownDestination(_)
+            | OperationError::DrainingDestination(_)
+            | OperationError::NotSuccessor(_)
             | OperationError::ClosedDestination(_) => ErrorCode::InvalidDestination,
             OperationError::NotUpgraded(_) => ErrorCode::UpgradeRequired,
+            OperationError::DrainingSource(_) => ErrorCode::RefusedByPolicy,
         };
         Self::new(code, error)
     }
@@ -263,6 +272,15 @@ impl From<OutflowError> for ApiError {
             .clamp(DEFAULT_RETRY_AFTER_MS.into(), MAX_RETRY_DELAY.as_millis());
         let error = Self::new(ErrorCode::OutflowLimitReached, error);
         Self { retry_after_ms: retry_after_ms as u16, ..error }
+    }
+}
+
+impl From<RefundError> for ApiError {
+    fn from(error: RefundError) -> Self {
+        match error {
+            RefundError::Claim(error) => error.into(),
+            _ => Self::new(ErrorCode::InvalidProof, error),
+        }
     }
 }
 

@@ -95,6 +95,33 @@ pub struct UndeliveredExit {
     pub age_ms: u64,
 }
 
+/// A gateway asks the archiver for its [`ArchiveHealth`].
+pub struct ArchiveHealthService;
+
+/// The newest checkpoint whose headers the log archive holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutAge {
+    pub sequence: u64,
+    pub time_ms: u64,
+    /// By the archiver's clock.
+    pub age_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveHealth {
+    pub cut: Option<CutAge>,
+    /// The chains whose header in `cut` the archive lacks.
+    pub missing_chains: Vec<ChainId>,
+    pub complete_cut_age_ms: Option<u64>,
+    pub problem: Option<String>,
+}
+
+impl ArchiveHealth {
+    pub fn from_call_error(error: impl std::fmt::Display) -> Self {
+        Self { problem: Some(format!("the archiver does not answer: {error}")), ..Self::default() }
+    }
+}
+
 /// What a gateway has learned from the sequencers' reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DeliverySurvey {

@@ -21,6 +21,7 @@ mod shared_certificates;
 pub mod signed_answers;
 pub mod statement;
 pub mod wallet_records;
+pub mod wind_down;
 
 pub use call::Call;
 pub use error::{ApiError, ErrorCode, check_length};

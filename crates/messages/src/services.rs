@@ -13,7 +13,7 @@ use crate::chain::{
 use crate::checker::{
     CheckError, CheckWitness, CheckerReply, CheckerRequest, CheckerService, ForwardedCheckerService,
 };
-use crate::health::{HealthService, NodeReport};
+use crate::health::{ArchiveHealth, ArchiveHealthService, HealthService, NodeReport};
 use crate::reply_limits::MAX_REPLY_BYTES;
 use crate::{ApiError, ErrorCode};
 
@@ -56,6 +56,19 @@ impl Service for ForwardedCheckerService {
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
         matches!((client, server), (NodeId::Gateway(_), NodeId::Checker(_)))
+    }
+}
+
+impl Service for ArchiveHealthService {
+    const ID: u8 = 76;
+    const NAME: &str = "archive-health";
+    type Request = ();
+    type Response = ArchiveHealth;
+    const MAX_REQUEST_BYTES: usize = 64;
+    const MAX_RESPONSE_BYTES: usize = 1 << 20;
+
+    fn is_allowed(client: NodeId, server: NodeId) -> bool {
+        matches!((client, server), (NodeId::Gateway(_), NodeId::Archiver))
     }
 }
 

@@ -7,11 +7,17 @@ use bytes::Bytes;
 use crate::ApiError;
 use crate::chain::{Balances, GetBalances};
 
+/// How far past its own `valid_until_ms` a refused signing can block its transfer id. Anyone who has
+/// seen the signing can ask for that.
+pub const MAX_REFUSAL_EXTENSION_MS: u64 = 300_000;
+
 /// Submits one operation, usually again.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ConfirmOperation {
     /// It need not decode.
     pub encoded: Bytes,
+    /// A refusal also covers the later signings of the transfer id up to this time.
+    pub refuse_until_ms: u64,
     pub nonce: AnswerNonce,
 }
 
@@ -31,7 +37,8 @@ pub struct GetSignedBalances {
 impl ConfirmOperation {
     pub fn build_answer<'a>(&'a self, error: &'a ApiError) -> Answer<'a> {
         let (code, message) = (error.code.get_name(), &error.message);
-        Answer::Refusal { operation: &self.encoded, code, message }
+        let (operation, refuse_until_ms) = (&self.encoded, self.refuse_until_ms);
+        Answer::Refusal { operation, refuse_until_ms, code, message }
     }
 }
 

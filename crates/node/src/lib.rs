@@ -9,6 +9,7 @@ mod membership;
 mod membership_sync;
 mod reachability;
 mod registry_cache;
+mod registry_proxy;
 mod rotation_notice;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use membership_sync::{
 };
 pub use reachability::PoolProbe;
 pub use registry_cache::RegistryCache;
+pub use registry_proxy::serve_registry_proxy;
 
 /// Returns the index of the replica that a chain starts with, and prefers, as its sequencer.
 pub fn get_preferred_leader(chain: ChainId) -> u8 {

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::AggregatorClient;
+use crate::registry_proxy::fetch_through_checker;
 
 /// Untrusted input can name any version, so fetches are spaced by at least this.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,6 +34,7 @@ struct Shared {
     aggregator: AggregatorClient,
     /// Yields whether the fetch succeeded.
     fetches: SharedFetch<bool>,
+    proxy_fetches: SharedFetch<()>,
     has_dropped_entries: AtomicBool,
 }
 
@@ -53,8 +55,14 @@ impl RegistryCache {
             NodeId::Gateway(_) => MIN_GATEWAY_FETCH_INTERVAL,
             _ => MIN_FETCH_INTERVAL,
         });
-        let has_dropped_entries = AtomicBool::new(false);
-        Self(Arc::new(Shared { registry, endpoint, aggregator, fetches, has_dropped_entries }))
+        Self(Arc::new(Shared {
+            registry,
+            endpoint,
+            aggregator,
+            fetches,
+            proxy_fetches: SharedFetch::new(MIN_FETCH_INTERVAL),
+            has_dropped_entries: AtomicBool::new(false),
+        }))
     }
 
     /// Returns whether a recovery has ever replaced registry entries that this node held.
@@ -117,12 +125,36 @@ impl RegistryCache {
             return Some(registry);
         }
         let mut registry = self.watch();
+        let fetch = async {
+            self.fetch_from_proxy().await;
+            if !condition(&self.get()) {
+                self.fetch_latest().await;
+            }
+        };
         tokio::select! {
             biased;
             () = registry.wait_for(&condition).map(drop) => {}
-            _ = self.fetch_latest() => {}
+            () = fetch => {}
         }
         Some(self.get()).filter(condition)
+    }
+
+    /// A checker may withhold entries, so this shows only that a version exists, and never that it is the latest.
+    async fn fetch_from_proxy(&self) {
+        if self.0.endpoint.get_node_id().get_chain().is_none() {
+            return;
+        }
+        // As in `fetch_latest`.
+        let (cache, mut task) = (self.clone(), JoinSet::new());
+        task.spawn(async move {
+            let fetch = async {
+                let (registry, after) = (cache.get(), cache.get_fetch_start());
+                let entries = fetch_through_checker(&cache.0.endpoint, &registry, after).await;
+                cache.adopt_fetched_entries(&entries.unwrap_or_default());
+            };
+            cache.0.proxy_fetches.run_fetch(fetch).await;
+        });
+        task.join_next().await;
     }
 
     /// Returns a registry that was the latest at some time after this call began, or `None` if the
@@ -142,17 +174,22 @@ impl RegistryCache {
         })
     }
 
+    /// A fetch includes the last known entry, so that a fork is not extended.
+    fn get_fetch_start(&self) -> RegistryVersion {
+        RegistryVersion(self.get().get_version().0.saturating_sub(1))
+    }
+
     async fn fetch_entries(&self) -> bool {
-        // With the last known entry, so that a fork is not extended.
-        let after = RegistryVersion(self.get().get_version().0.saturating_sub(1));
-        let entries = self.0.aggregator.call(GetRegistry { after }).await;
+        let entries = self.0.aggregator.call(GetRegistry { after: self.get_fetch_start() }).await;
         let entries =
             entries.inspect_err(|error| tracing::debug!(%error, "cannot fetch the registry"));
-        entries.is_ok_and(|entries| {
-            self.extend(&entries)
-                .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
-                .is_ok()
-        })
+        entries.is_ok_and(|entries| self.adopt_fetched_entries(&entries))
+    }
+
+    fn adopt_fetched_entries(&self, entries: &[RegistryEntry]) -> bool {
+        self.extend(entries)
+            .inspect_err(|error| tracing::error!(%error, "fetched an invalid registry entry"))
+            .is_ok()
     }
 }
 

@@ -22,7 +22,10 @@ fn build_checks(select_client: Option<fn(u64) -> u64>) -> Vec<(u64, SignatureChe
         let invalid_client =
             select_client.filter(|_| index % 100 == 50).map(|select| select(index));
         signed.operation.valid_until_ms += u64::from(invalid_client.is_some());
-        (invalid_client.unwrap_or(index % CLIENT_COUNT), signed.build_check(network))
+        (
+            invalid_client.unwrap_or(index % CLIENT_COUNT),
+            signed.build_ed25519_check(network).unwrap(),
+        )
     }))
 }
 

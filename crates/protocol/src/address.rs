@@ -1,4 +1,4 @@
-//! Wallet keys, and addresses with their checksummed text form.
+//! Wallet addresses, with their checksummed text form.
 
 use std::fmt;
 use std::str::FromStr;
@@ -8,17 +8,11 @@ use bech32::{Bech32m, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{Domain, hash_value, hash_values};
-use crate::{Hash, ParseError, PublicKey};
+use crate::{Hash, ParseError, PublicKey, WalletKey};
 
 const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("bw");
 /// The prefix, the separator, 32 data characters and 6 checksum characters.
 const ADDRESS_TEXT_LENGTH: usize = 41;
-
-/// A wallet's public key. The variant names the signature scheme.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum WalletKey {
-    Ed25519(PublicKey),
-}
 
 impl WalletKey {
     pub fn compute_address(&self) -> Address {
@@ -26,9 +20,21 @@ impl WalletKey {
     }
 }
 
-/// Returns the address of each of `keys`, in a batch.
+/// Returns the address of each of the Ed25519 `keys`, in a batch.
 #[inline]
-pub fn compute_addresses(keys: impl IntoIterator<Item = WalletKey>) -> Vec<Address> {
+pub fn compute_addresses(keys: impl IntoIterator<Item = PublicKey>) -> Vec<Address> {
+    hash_wallet_keys(keys.into_iter().map(tag_ed25519_key))
+}
+
+/// Has the encoding of [`WalletKey::Ed25519`], without a branch on the scheme.
+#[inline(always)]
+pub(crate) fn tag_ed25519_key(key: PublicKey) -> (u8, PublicKey) {
+    (0, key)
+}
+
+/// Each of `keys` encodes as a [`WalletKey`].
+#[inline]
+pub(crate) fn hash_wallet_keys(keys: impl IntoIterator<Item: BorshSerialize>) -> Vec<Address> {
     hash_values(Domain::Address, keys).into_iter().map(truncate_to_address).collect()
 }
 

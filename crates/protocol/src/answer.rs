@@ -18,8 +18,9 @@ define_bytes!(
 /// Each has the request that it answers.
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Answer<'a> {
-    /// The encoded `SignedOperation` never executes.
-    Refusal { operation: &'a [u8], code: &'a str, message: &'a str },
+    /// The encoded `SignedOperation` never executes. If that follows from the chain's state, nor does
+    /// any signing of its transfer id up to `refuse_until_ms`.
+    Refusal { operation: &'a [u8], refuse_until_ms: u64, code: &'a str, message: &'a str },
     Balances {
         wallets: &'a [Address],
         token: Option<TokenId>,

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 
 use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
-use crate::{Amount, ChainId, NetworkId, Payment, SecretKey, Signature, TokenId, WalletKey};
+use crate::{
+    Amount, ChainId, NetworkId, Payment, SecretKey, TokenId, TypedData, WalletKey, WalletSignature,
+};
 
 /// The most entries in each list of a [`ClaimPolicy`].
 pub const MAX_POLICY_ENTRIES: usize = 10_000;
@@ -38,12 +40,19 @@ pub struct VersionedPolicy {
     pub policy: ClaimPolicy,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct PolicyUpdate {
     pub signer: WalletKey,
     pub chain: ChainId,
     pub next: VersionedPolicy,
-    pub signature: Signature,
+    pub signature: WalletSignature,
+}
+
+impl BorshDeserialize for PolicyUpdate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (signer, chain, next) = <_>::deserialize_reader(reader)?;
+        Ok(Self { signature: WalletSignature::read_from(reader, &signer)?, signer, chain, next })
+    }
 }
 
 impl VersionedPolicy {
@@ -52,7 +61,11 @@ impl VersionedPolicy {
     }
 }
 
-fn build_statement(network: NetworkId, chain: ChainId, next: &VersionedPolicy) -> Statement {
+pub(crate) fn build_policy_statement(
+    network: NetworkId,
+    chain: ChainId,
+    next: &VersionedPolicy,
+) -> Statement {
     Statement::new(Domain::PolicyUpdate, network, &next.compute_hash(chain))
 }
 
@@ -63,12 +76,15 @@ impl PolicyUpdate {
         network: NetworkId,
         key: &SecretKey,
     ) -> Self {
-        let signature = key.sign(build_statement(network, chain, &next));
+        let signature = key.sign(build_policy_statement(network, chain, &next)).into();
         Self { signer: WalletKey::Ed25519(key.get_public_key()), chain, next, signature }
     }
 
     pub fn has_valid_signature(&self, network: NetworkId) -> bool {
-        let WalletKey::Ed25519(key) = self.signer;
-        build_statement(network, self.chain, &self.next).to_check(key, self.signature).is_valid()
+        let Self { signer, chain, next, signature } = self;
+        let statement = build_policy_statement(network, *chain, next);
+        let build_typed_data =
+            || TypedData::from_policy(network, signer.compute_address(), *chain, next);
+        signer.verify_signature(signature, statement, build_typed_data).is_ok()
     }
 }

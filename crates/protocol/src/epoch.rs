@@ -8,17 +8,19 @@ use foldhash::HashMap;
 
 use crate::exit_tree::assign_positions;
 use crate::limits::{
-    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
-    MAX_OUTFLOW_LIMITS, MAX_UNSTORED_EPOCHS,
+    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_REFUNDS,
+    MAX_EPOCH_TOKEN_OPERATIONS, MAX_OUTFLOW_LIMITS, MAX_UNSTORED_EPOCHS,
 };
+use crate::map_key::{KeyKind, build_map_key, convert_position};
 use crate::nullifier_set::check_range;
 use crate::outflow::TokenFlow;
 use crate::returns::check_returns;
 use crate::{
     Amount, BalanceTree, ChainId, CheckpointClaims, ClaimReturn, EpochExtension, EpochHeader, Exit,
-    Hash, Height, NullifierSet, OutflowLevel, Position, ProtocolVersion, PrunedState,
+    Hash, Height, NullifierSet, OutflowLevel, Position, ProtocolVersion, PrunedState, Refund,
     RegistryVersion, SupplyError, TokenId, TokenOperation, Withdrawal, hash_epoch_exits,
-    hash_exits, insert_derived_exits, iterate_credited, list_claim_runs, replace_returned_leaves,
+    hash_exits, insert_derived_exits, iterate_credited, iterate_refund_credits, list_claim_runs,
+    replace_returned_leaves,
 };
 
 /// All that an epoch adds to its chain.
@@ -82,6 +84,8 @@ pub enum EpochError {
     NotReturnable { claim_index: u32 },
     #[error("claim {claim_index} is returned as expired, but has no deadline before timestamp_ms")]
     NotExpired { claim_index: u32 },
+    #[error("claim {claim_index} is returned with the reason of a refund")]
+    ForgedRefund { claim_index: u32 },
     #[error("claim {claim_index} is credited after its deadline")]
     ExpiredCredit { claim_index: u32 },
     #[error("a withdrawal has the amount 0")]
@@ -107,8 +111,8 @@ pub struct ExecutedEpoch {
     /// In order of position.
     pub exits: Vec<Exit>,
     pub exit_log: MerkleLog,
-    /// The claimed exits, in the order of `claim_root`. Those in `returns` pay nobody: see
-    /// [`Self::iterate_credits`].
+    /// The claimed exits and then the refunds' credits, in the order of `claim_root`. Those in `returns` pay
+    /// nobody: see [`Self::iterate_credits`].
     pub credits: Vec<Exit>,
     pub returns: Vec<ClaimReturn>,
     pub claim_log: MerkleLog,
@@ -184,6 +188,16 @@ impl ChainState {
         self.frontier.get_peaks()
     }
 
+    /// Returns one past the position of the last exit to `destination`, or 0.
+    pub fn get_exit_cursor(
+        &mut self,
+        destination: ChainId,
+        nodes: &impl NodeSource,
+    ) -> Result<Position, MapError> {
+        let key = build_map_key(KeyKind::ExitCursor, destination, 0);
+        convert_position(self.exit_cursors.get(key, nodes)?.unwrap_or(0))
+    }
+
     /// Returns the balance, nullifier and exit cursor maps. They share no node.
     pub fn get_maps(&mut self) -> [&mut MerkleMap; 3] {
         [&mut self.balances.0, &mut self.nullifiers.0, &mut self.exit_cursors]
@@ -237,9 +251,10 @@ impl ChainState {
         let Self { balances, nullifiers, exit_cursors, .. } = self;
         let returns = input.extension.returns.clone();
         let update_nullifiers =
-            || spend_claims(nullifiers, &input.claims, nodes).map(|()| nullifiers.0.compute_root());
+            || spend_input(nullifiers, input, nodes).map(|()| nullifiers.0.compute_root());
         let update_other_parts = || {
-            let credits = list_claimed_exits(previous.chain, &input.claims);
+            let mut credits = list_claimed_exits(previous.chain, &input.claims);
+            credits.extend(iterate_refund_credits(&input.extension.refunds));
             check_returns(&credits, &returns, input.timestamp_ms)?;
             let withdrawals = insert_derived_exits(&input.withdrawals, &credits, &returns);
             let exits = assign_positions(&previous, &withdrawals, exit_cursors, nodes)?;
@@ -310,13 +325,17 @@ impl ChainState {
 }
 
 /// Spends each run of adjoining ranges with one update of the nullifier set.
-fn spend_claims(
+fn spend_input(
     nullifiers: &mut NullifierSet,
-    claims: &[CheckpointClaims],
+    input: &EpochInput,
     nodes: &impl NodeSource,
 ) -> Result<(), EpochError> {
-    for claims in claims.iter().flat_map(|claims| &claims.sources) {
-        let source = claims.source.chain;
+    let claimed = input.claims.iter().flat_map(|claims| &claims.sources);
+    let refunded = input.extension.refunds.iter().flat_map(|refund| {
+        let source = refund.get_destination().to_refund_source();
+        refund.exits.sources.iter().map(move |claims| (source, claims))
+    });
+    for (source, claims) in claimed.map(|claims| (claims.source.chain, claims)).chain(refunded) {
         for exit in &claims.exits {
             check_range(source, exit.range_start, exit.position)?;
         }
@@ -420,9 +439,12 @@ fn count_claims(claims: &[CheckpointClaims]) -> usize {
 
 /// Checks the rules that need no state, and returns the new height.
 fn check_input(previous: &EpochHeader, input: &EpochInput) -> Result<Height, EpochError> {
+    let refunds = &input.extension.refunds;
+    let refunded_count = refunds.iter().flat_map(Refund::iterate_claimed_exits).count();
     for (name, count, limit) in [
-        ("checkpoints", input.claims.len(), MAX_EPOCH_CHECKPOINTS),
-        ("claims", count_claims(&input.claims), MAX_EPOCH_CLAIMS),
+        ("checkpoints", input.claims.len() + 2 * refunds.len(), MAX_EPOCH_CHECKPOINTS),
+        ("claims", count_claims(&input.claims) + refunded_count, MAX_EPOCH_CLAIMS),
+        ("refunds", refunds.len(), MAX_EPOCH_REFUNDS),
         ("token operations", input.token_operations.len(), MAX_EPOCH_TOKEN_OPERATIONS),
         ("withdrawals", input.withdrawals.len() + input.extension.returns.len(), MAX_EPOCH_EXITS),
         ("outflow limits", input.extension.outflow_limits.len(), MAX_OUTFLOW_LIMITS),

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::read_list;
-use crate::limits::{MAX_EPOCH_CLAIMS, MAX_OUTFLOW_LIMITS};
-use crate::{Address, ClaimReturn, OutflowLimit, TokenId};
+use crate::limits::{MAX_EPOCH_CLAIMS, MAX_EPOCH_REFUNDS, MAX_OUTFLOW_LIMITS};
+use crate::{Address, ClaimReturn, OutflowLimit, Refund, TokenId};
 
 /// It repeats what the epoch needs of the registry, so executing, replaying or regenerating an epoch
 /// needs none. A checker compares the two.
@@ -19,6 +19,8 @@ pub struct EpochExtension {
     /// The claims that the epoch returns instead of crediting them.
     #[borsh(deserialize_with = "read_list::<MAX_EPOCH_CLAIMS, _, _>")]
     pub returns: Vec<ClaimReturn>,
+    #[borsh(deserialize_with = "read_list::<MAX_EPOCH_REFUNDS, _, _>")]
+    pub refunds: Vec<Refund>,
 }
 
 impl EpochExtension {

@@ -13,11 +13,15 @@ pub const MAX_EPOCH_EXITS: usize = 1 << 18;
 pub const MAX_EPOCH_CLAIMS: usize = 1 << 16;
 /// The most checkpoints, and so signatures, that one epoch's claims refer to.
 pub const MAX_EPOCH_CHECKPOINTS: usize = 1 << 10;
+/// Each refund also counts as two checkpoints, and its exits as claims.
+pub const MAX_EPOCH_REFUNDS: usize = 64;
 pub const MAX_EPOCH_TOKEN_OPERATIONS: usize = 1 << 10;
 /// The bound on a header's `height - stored_height`.
 pub const MAX_UNSTORED_EPOCHS: u64 = 64;
 /// The most outputs of one batch withdrawal.
 pub const MAX_WITHDRAWAL_OUTPUTS: usize = 1_000;
+/// The most keys in a threshold key.
+pub const MAX_WALLET_HOLDERS: usize = 16;
 /// Of the text of a reference.
 pub const MAX_REFERENCE_BYTES: usize = 64;
 /// The shortest time from an output's debit to its deadline. It covers the lag of two chains' timestamps.

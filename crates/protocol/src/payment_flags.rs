@@ -13,6 +13,7 @@ const DEADLINE: u8 = 1 << 1;
 const REFERENCE: u8 = 1 << 2;
 const RETURNABLE: u8 = 1 << 3;
 const RETURN: u8 = 1 << 4;
+const SWEEP: u8 = 1 << 5;
 const RETURNABLE_WITH_DEADLINE: u8 = RETURNABLE | DEADLINE;
 
 impl PaymentFlags {
@@ -31,7 +32,7 @@ impl PaymentFlags {
 
     /// Returns whether each bit has a meaning.
     pub fn is_known(self) -> bool {
-        self.0 < RETURN << 1
+        self.0 < SWEEP << 1
     }
 
     #[inline(always)]
@@ -95,6 +96,7 @@ impl Terms for OutputTerms {
         match self {
             Self::Final => 0,
             Self::Returnable => RETURNABLE,
+            Self::Sweep => SWEEP,
             Self::Lifetime { .. } => RETURNABLE_WITH_DEADLINE,
         }
     }
@@ -120,6 +122,7 @@ impl Terms for OutputTerms {
         let terms = match flags.get_term_bits() {
             0 => Self::Final,
             RETURNABLE => Self::Returnable,
+            SWEEP => Self::Sweep,
             RETURNABLE_WITH_DEADLINE => {
                 Self::Lifetime { seconds: <_>::deserialize_reader(reader)? }
             }
@@ -135,6 +138,7 @@ impl Terms for PaymentTerms {
         match self {
             Self::Final => 0,
             Self::Returnable => RETURNABLE,
+            Self::Sweep => SWEEP,
             Self::Deadline { .. } => RETURNABLE_WITH_DEADLINE,
             Self::Return { .. } => RETURN,
         }
@@ -143,7 +147,7 @@ impl Terms for PaymentTerms {
     #[inline(always)]
     fn measure_terms(self) -> usize {
         match self {
-            Self::Final | Self::Returnable => 0,
+            Self::Final | Self::Returnable | Self::Sweep => 0,
             Self::Deadline { deadline_ms } => size_of_val(&deadline_ms),
             Self::Return { original_position, reason } => {
                 size_of_val(&original_position) + size_of_val(&reason)
@@ -168,6 +172,7 @@ impl Terms for PaymentTerms {
         let terms = match flags.get_term_bits() {
             0 => Self::Final,
             RETURNABLE => Self::Returnable,
+            SWEEP => Self::Sweep,
             RETURNABLE_WITH_DEADLINE => {
                 Self::Deadline { deadline_ms: Unaligned(<_>::deserialize_reader(reader)?) }
             }

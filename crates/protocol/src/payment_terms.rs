@@ -37,6 +37,8 @@ pub enum OutputTerms {
     /// Returnable, with a deadline this long after the timestamp of the epoch that debits it. So a retry
     /// that is signed again keeps its content hash.
     Lifetime { seconds: u32 },
+    /// The token authority of a draining chain pays it from the recipient's own wallet on that chain.
+    Sweep,
 }
 
 /// The derived encoding is only for messages between nodes. A payment has [`crate::PaymentFlags`].
@@ -54,9 +56,12 @@ pub enum PaymentTerms {
         original_position: Unaligned<Position>,
         reason: ReturnReason,
     },
+    /// Its source's token authority has moved it to its sender's address on the source's successor.
+    Sweep,
 }
 
-/// A checker verifies only [`Self::Expired`]. The others are the returning chain's word.
+/// A checker verifies [`Self::Expired`] and [`Self::RetiredDestination`]. The others are the returning
+/// chain's word.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -69,16 +74,19 @@ pub enum ReturnReason {
     UnopenedRecipient = 4,
     Expired = 5,
     BlockedSource = 6,
+    /// Only the credit of a refund has it.
+    RetiredDestination = 7,
 }
 
 impl ReturnReason {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::UnacceptedToken,
         Self::BelowMinimum,
         Self::BlockedRecipient,
         Self::UnopenedRecipient,
         Self::Expired,
         Self::BlockedSource,
+        Self::RetiredDestination,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -89,6 +97,7 @@ impl ReturnReason {
             Self::UnopenedRecipient => "unopened_recipient",
             Self::Expired => "expired",
             Self::BlockedSource => "blocked_source",
+            Self::RetiredDestination => "retired_destination",
         }
     }
 }
@@ -102,6 +111,7 @@ impl fmt::Display for ReturnReason {
             Self::UnopenedRecipient => "the recipient's wallet is not open",
             Self::Expired => "the deadline has passed",
             Self::BlockedSource => "the destination blocks the source chain",
+            Self::RetiredDestination => "the destination is retired",
         })
     }
 }
@@ -110,6 +120,7 @@ impl fmt::Display for OutputTerms {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Final => write!(formatter, "not returnable"),
+            Self::Sweep => write!(formatter, "a sweep"),
             Self::Returnable => write!(formatter, "returnable, without a lifetime"),
             Self::Lifetime { seconds } => {
                 write!(formatter, "returnable, with a lifetime of {seconds} s")
@@ -130,14 +141,14 @@ impl OutputTerms {
 
     #[inline(always)]
     pub fn is_returnable(self) -> bool {
-        self != Self::Final
+        matches!(self, Self::Returnable | Self::Lifetime { .. })
     }
 
     #[inline(always)]
     pub fn get_lifetime_seconds(self) -> Option<u32> {
         match self {
             Self::Lifetime { seconds } => Some(seconds),
-            Self::Final | Self::Returnable => None,
+            Self::Final | Self::Returnable | Self::Sweep => None,
         }
     }
 
@@ -147,6 +158,7 @@ impl OutputTerms {
     pub fn to_payment_terms(self, timestamp_ms: u64) -> PaymentTerms {
         match self {
             Self::Final => PaymentTerms::Final,
+            Self::Sweep => PaymentTerms::Sweep,
             Self::Returnable => PaymentTerms::Returnable,
             Self::Lifetime { seconds } => {
                 let deadline_ms = timestamp_ms.wrapping_add(u64::from(seconds) * MS_PER_SECOND);
@@ -163,6 +175,7 @@ impl PaymentTerms {
         match self {
             Self::Final | Self::Return { .. } => OutputTerms::Final,
             Self::Returnable => OutputTerms::Returnable,
+            Self::Sweep => OutputTerms::Sweep,
             Self::Deadline { deadline_ms: Unaligned(deadline_ms) } => {
                 let seconds = deadline_ms.wrapping_sub(timestamp_ms) / MS_PER_SECOND;
                 OutputTerms::Lifetime { seconds: seconds as u32 }

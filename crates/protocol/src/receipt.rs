@@ -11,7 +11,8 @@ use buttonwood_merkle::log::{
 use crate::ledger::{hash_ledger, hash_operation_leaf};
 use crate::{
     Certificate, CertificateError, ChainId, CheckpointCache, ClaimBundle, ClaimReturn, EpochHeader,
-    Exit, Hash, Height, Registry, SignedOperation, Withdrawal, hash_exits, iterate_credited,
+    Exit, Hash, Height, Registry, ReturnReason, SignedOperation, Withdrawal, hash_exits,
+    iterate_credited,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -280,7 +281,7 @@ impl EpochTransfers {
         Self { certificate, transfers: items, witness_bytes, returned_claims }
     }
 
-    /// Returns `None` unless the indexes of the returned claims ascend strictly within the log.
+    /// Returns `None` unless the returned claims are returns, whose indexes ascend strictly within the log.
     fn list_leaves(&self) -> Option<Vec<Hash>> {
         let transfer_leaves = hash_exits(&self.transfers);
         if self.returned_claims.is_empty() {
@@ -288,6 +289,10 @@ impl EpochTransfers {
         }
         let (mut leaves, mut remaining) = (Vec::new(), &transfer_leaves[..]);
         for (ClaimReturn { claim_index, reason }, exit) in &self.returned_claims {
+            // With this reason, the leaf of a refund's credit would pass for one that pays nobody.
+            if *reason == ReturnReason::RetiredDestination {
+                return None;
+            }
             let credit_count = (*claim_index as usize).checked_sub(leaves.len())?;
             leaves.extend_from_slice(remaining.split_off(..credit_count)?);
             leaves.push(exit.compute_returned_leaf_hash(*reason));

@@ -13,7 +13,8 @@ use crate::receipt::verify_inclusion;
 use crate::{
     Address, Certificate, ChainId, CheckpointCache, CheckpointClaims, ClaimMode, ClaimedExit,
     EpochError, EpochInput, ExecutedEpoch, Exit, Hash, Payment, PaymentTerms, Position,
-    ReceiptError, Registry, ReturnReason, Unaligned, Withdrawal,
+    ReceiptError, Registry, ReturnReason, SignedCheckpoint, Unaligned, Withdrawal,
+    iterate_refund_credits,
 };
 
 /// The sender of every return. No key is known to have this address.
@@ -50,14 +51,15 @@ pub fn locate_returns(
 }
 
 impl EpochInput {
-    /// Removes the claims under some checkpoints. The others stay credited or returned.
-    pub fn retain_claims(&mut self, is_kept: impl FnMut(&CheckpointClaims) -> bool) {
+    /// Removes the claims and refunds that cite some checkpoints. The other claims stay credited or returned.
+    pub fn retain_claims(&mut self, is_kept: impl Fn(&SignedCheckpoint) -> bool) {
         let (keys, returns) =
             ((0..).zip(iterate_claim_keys(&self.claims)), &self.extension.returns);
         let decisions = keys
             .filter_map(|(index, key)| Some((key, find_return_reason(returns, index)?)))
             .collect();
-        self.claims.retain(is_kept);
+        self.claims.retain(|claims| is_kept(&claims.checkpoint));
+        self.extension.refunds.retain(|refund| refund.list_checkpoints().into_iter().all(&is_kept));
         self.extension.returns = locate_returns(&self.claims, &decisions);
     }
 
@@ -72,11 +74,12 @@ impl EpochInput {
             expired.map(|(claim_index, _)| ClaimReturn { claim_index, reason }).collect();
     }
 
-    /// Yields the claimed exits that the epoch credits.
-    pub fn iterate_credits(&self) -> impl Iterator<Item = &ClaimedExit> {
+    /// Yields the claimed exits that the epoch credits, and then the credits of its refunds.
+    pub fn iterate_credits(&self) -> impl Iterator<Item = ClaimedExit> {
         let sources = self.claims.iter().flat_map(|claims| &claims.sources);
         let claims = sources.flat_map(|claims| &claims.exits);
-        iterate_credited(claims, &self.extension.returns).map(|(_, exit)| exit)
+        let refunds = iterate_refund_credits(&self.extension.refunds).map(|it| (&it).into());
+        iterate_credited(claims, &self.extension.returns).map(|(_, exit)| *exit).chain(refunds)
     }
 }
 
@@ -118,9 +121,12 @@ pub fn replace_returned_leaves(
 }
 
 impl Exit {
-    /// Returns its leaf hash under the `claim_root` of an epoch that returns it.
+    /// Returns its leaf hash under the `claim_root` of an epoch that returns or refunds it.
     pub fn compute_returned_leaf_hash(&self, reason: ReturnReason) -> Hash {
-        hash_log_leaf(Domain::ReturnedClaim, &(self, reason))
+        match reason {
+            ReturnReason::RetiredDestination => self.derive_refund().compute_leaf_hash(),
+            _ => hash_log_leaf(Domain::ReturnedClaim, &(self, reason)),
+        }
     }
 
     /// Returns what its destination sends when it returns this exit.
@@ -149,6 +155,9 @@ pub(crate) fn check_returns(
         let terms = claims.get(claim_index as usize).map(|exit| exit.payment.terms);
         let terms = terms.filter(|terms| terms.is_returnable());
         let terms = terms.ok_or(EpochError::NotReturnable { claim_index })?;
+        if reason == ReturnReason::RetiredDestination {
+            return Err(EpochError::ForgedRefund { claim_index });
+        }
         if reason == ReturnReason::Expired && !terms.is_expired_at(timestamp_ms) {
             return Err(EpochError::NotExpired { claim_index });
         }
@@ -187,7 +196,8 @@ pub fn insert_derived_exits<'a>(
     Cow::Owned(merged)
 }
 
-/// Proves that the destination has returned an exit, and so will never credit it.
+/// Proves that an exit is never credited: its destination has returned it, or with
+/// [`ReturnReason::RetiredDestination`], its source has refunded it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReturnReceipt {
     pub certificate: Arc<Certificate>,
@@ -199,11 +209,15 @@ pub struct ReturnReceipt {
 }
 
 impl ReturnReceipt {
-    /// Returns whether it states that the destination of `exit` has returned exactly that.
+    /// Returns whether it states that exactly `exit` is returned or refunded. The leaf of a refund lacks the
+    /// exit's destination and recipient, so `exit` has to come from its source's receipt.
     pub fn is_for(&self, exit: &Exit) -> bool {
+        let (terms, chain) = (exit.payment.terms, self.certificate.header.chain);
         self.exit == *exit
-            && exit.payment.terms.is_returnable()
-            && self.certificate.header.chain == exit.destination
+            && match self.reason {
+                ReturnReason::RetiredDestination => !terms.is_return() && chain == exit.source,
+                _ => terms.is_returnable() && chain == exit.destination,
+            }
     }
 
     pub fn verify(&self, registry: &Registry, cache: &CheckpointCache) -> Result<(), ReceiptError> {

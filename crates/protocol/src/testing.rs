@@ -1,11 +1,14 @@
 //! A whole network in memory, which yields real witnesses, certificates and claim proofs for tests
 //! and benchmarks.
 
+mod wallets;
+
 use std::collections::BTreeMap;
 
 use buttonwood_merkle::log::{MerkleLog, compute_root};
 use buttonwood_merkle::map::NoSource;
 
+pub use self::wallets::{Scheme, TestWallet};
 use crate::*;
 
 /// Returns the key that `name` and `index` stand for in every test.

@@ -8,8 +8,8 @@ use buttonwood_merkle::map::{MerkleMap, NoSource, NodeSource, PrunedMap};
 use crate::limits::{MAX_EPOCH_CHECKPOINTS, MAX_WITNESS_BYTES};
 use crate::{
     CertificateError, ChainId, ChainState, CheckpointCache, ClaimError, DecodeError, EpochError,
-    EpochExtension, EpochHeader, EpochInput, ExecutedEpoch, Hash, ProtocolVersion, Registry,
-    RegistryVersion, TokenId, decode,
+    EpochExtension, EpochHeader, EpochInput, ExecutedEpoch, Hash, ProtocolVersion, RefundError,
+    Registry, RegistryVersion, TokenId, decode,
 };
 
 /// The previous header, and exactly the part of its state that an epoch reads.
@@ -28,7 +28,7 @@ pub struct Witness {
     pub version: u8,
     pub previous: PrunedState,
     pub input: EpochInput,
-    /// One path for each checkpoint in `input.claims` whose key is retired, in order. They do not
+    /// One path for each checkpoint that `input` cites whose key is retired, in order. They do not
     /// affect the header, so a committed epoch survives a key rotation.
     pub retirement_proofs: Vec<Vec<Hash>>,
 }
@@ -79,7 +79,7 @@ pub enum WitnessError {
     #[error("witness version {found} is not the version {expected} that its contents have")]
     UnsupportedVersion { found: u8, expected: u8 },
     #[error(
-        "a withdrawal has a reference or is returnable, but registry version {version} does not upgrade chain {chain}"
+        "the epoch has a refund or a withdrawal with flags, but registry version {version} does not upgrade chain {chain}"
     )]
     NotUpgraded { chain: ChainId, version: RegistryVersion },
     #[error("the witness omits or alters the outflow limit that the registry sets for token {0}")]
@@ -101,6 +101,8 @@ pub enum WitnessError {
     MissingRetirementProof { sequence: u64 },
     #[error(transparent)]
     Claim(#[from] ClaimError),
+    #[error(transparent)]
+    Refund(#[from] RefundError),
     #[error(transparent)]
     Epoch(#[from] EpochError),
 }
@@ -196,7 +198,9 @@ impl Witness {
             return Ok(());
         }
         let flagged = self.input.withdrawals.iter().filter(|it| !it.payment.is_plain());
-        let mut chains = flagged.flat_map(|it| [self.previous.header.chain, it.destination]);
+        let refunding = self.input.extension.refunds.first().map(|_| self.previous.header.chain);
+        let mut chains =
+            flagged.flat_map(|it| [self.previous.header.chain, it.destination]).chain(refunding);
         let chain = chains.find(|chain| !registry.is_chain_upgraded_at(*chain, version));
         chain.map_or(Ok(()), |chain| Err(WitnessError::NotUpgraded { chain, version }))
     }
@@ -229,25 +233,30 @@ impl Witness {
         registry: &Registry,
         cache: &CheckpointCache,
     ) -> Result<(), WitnessError> {
-        let checks = self.input.claims.iter().map(|claims| claims.checkpoint.build_check(registry));
+        let checks = self.input.iterate_checkpoints().map(|signed| signed.build_check(registry));
         cache.prefill_entries(checks);
         let mut leaves = claim_leaves.iter().copied();
         let mut retirement_proofs = self.retirement_proofs.iter().map(Vec::as_slice);
         for claims in &self.input.claims {
             claims.verify_inclusion(&mut leaves)?;
-            let sequence = claims.checkpoint.checkpoint.sequence;
+        }
+        for signed in self.input.iterate_checkpoints() {
+            let sequence = signed.checkpoint.sequence;
             let retirement_proof = if registry.is_checkpoint_key_retired(sequence) {
                 retirement_proofs.next().ok_or(WitnessError::MissingRetirementProof { sequence })?
             } else {
                 &[]
             };
-            let verified = claims.checkpoint.verify(retirement_proof, registry, cache);
+            let verified = signed.verify(retirement_proof, registry, cache);
             verified.map_err(|error| match error {
                 CertificateError::UnknownRegistryVersion(version) => {
                     WitnessError::UnknownRegistryVersion(version)
                 }
                 error => ClaimError::from(error).into(),
             })?;
+        }
+        for refund in &self.input.extension.refunds {
+            refund.verify(self.previous.header.chain, registry)?;
         }
         retirement_proofs.next().map_or(Ok(()), |_| Err(WitnessError::UnusedRetirementProofs))
     }

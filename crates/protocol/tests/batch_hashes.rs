@@ -48,7 +48,8 @@ fn a_batch_of_operations_has_their_hashes_and_valid_checks() {
             changed.iter_mut().for_each(|operation| operation.valid_until_ms += offset_ms);
             let parts = operations.iter().zip(&hashes).zip(&changed);
             let authorizations = parts.map(|((signed, hashes), operation)| {
-                (signed.signer, signed.signature, hashes.content_hash, operation.get_conditions())
+                let (key, signature) = signed.get_ed25519_parts().unwrap();
+                (key, *signature, hashes.content_hash, operation.get_conditions())
             });
             let checks = build_wallet_checks(NETWORK, authorizations);
             assert_eq!(checks.iter().filter(|check| check.is_valid()).count(), expected_count);

@@ -21,21 +21,25 @@ fn sign_transfer(wallet_index: u32) -> SignedOperation {
 #[test]
 fn a_signature_covers_the_network_the_chain_and_the_expiry() {
     let signed = sign_transfer(0);
-    assert!(signed.build_check(NETWORK).is_valid());
-    assert!(!signed.build_check(NetworkId([2; 32])).is_valid());
+    assert!(signed.verify_signature(NETWORK).is_ok());
+    assert!(signed.verify_signature(NetworkId([2; 32])).is_err());
     let (mut other_chain, mut other_expiry) = (signed.clone(), signed.clone());
     other_chain.operation.chain = ChainId(1);
     other_expiry.operation.valid_until_ms += 1;
-    assert!(!other_chain.build_check(NETWORK).is_valid());
-    assert!(!other_expiry.build_check(NETWORK).is_valid());
+    assert!(other_chain.verify_signature(NETWORK).is_err());
+    assert!(other_expiry.verify_signature(NETWORK).is_err());
     assert_eq!(other_expiry.compute_content_hash(), signed.compute_content_hash());
 }
 
 #[test]
 fn a_batch_finds_exactly_the_invalid_signatures() {
     let mut operations = Vec::from_iter((0..9).map(sign_transfer));
-    operations[4].signature.0[40] ^= 1;
-    let checks = Vec::from_iter(operations.iter().map(|signed| signed.build_check(NETWORK)));
+    let mut signature = *operations[4].get_ed25519_parts().unwrap().1;
+    signature.0[40] ^= 1;
+    operations[4].signature = signature.into();
+    let checks = Vec::from_iter(
+        operations.iter().map(|signed| signed.build_ed25519_check(NETWORK).unwrap()),
+    );
     assert_eq!(verify_signatures(&checks, [7; 32]), Vec::from_iter((0..9).map(|index| index != 4)));
     assert_eq!(verify_signatures(&checks[..4], [7; 32]), [true; 4]);
 }
@@ -50,8 +54,11 @@ fn keys_of_small_order_are_refused_in_every_encoding() {
             // Under ZIP-215, a small-order R with s = 0 is valid for any message under such a key.
             let mut signed = sign_transfer(0);
             (signed.signer, signed.signature) =
-                (WalletKey::Ed25519(PublicKey(key)), Signature([0; 64]));
-            assert_eq!(verify_signatures(&[signed.build_check(NETWORK); 2], [7; 32]), [false; 2]);
+                (WalletKey::Ed25519(PublicKey(key)), Signature([0; 64]).into());
+            assert_eq!(
+                verify_signatures(&[signed.build_ed25519_check(NETWORK).unwrap(); 2], [7; 32]),
+                [false; 2]
+            );
             assert!(!PublicKey(key).is_valid());
         }
     }

@@ -66,7 +66,7 @@ fn the_flags_announce_the_terms_and_other_combinations_are_invalid() {
     assert_eq!(Vec::from_iter((0..=255).filter(|flags| decode_ending(*flags, &[]))), [10, 11]);
     assert_eq!(
         Vec::from_iter((0..=255).filter(|it| decode_ending(16, &[*it]))),
-        [1, 2, 3, 4, 5, 6]
+        [1, 2, 3, 4, 5, 6, 7]
     );
 }
 

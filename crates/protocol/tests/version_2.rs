@@ -40,7 +40,7 @@ fn a_reference_follows_the_flags_and_only_text_decodes() {
         &[0, 1, b'x'],
     ];
     invalid.iter().for_each(|ending| assert!(decode_ending(ending).is_err(), "{ending:?}"));
-    for flags in (0..=u8::MAX).filter(|flags| flags & !13 != 0) {
+    for flags in (0..=u8::MAX).filter(|flags| flags & !13 != 0 && flags & !5 != 32) {
         assert!(decode_ending(&[flags]).is_err() && decode_ending(&[flags, 1, b'x']).is_err());
     }
     assert_eq!("x".repeat(257).parse::<Reference>(), Err(ReferenceError::Length(257)));
@@ -249,7 +249,8 @@ fn invalid_record_changes_and_guards_are_refused() {
     assert_eq!(validate(guarded), Some(OperationError::UnexpectedGuard));
     let registry = build_network(ProtocolVersion::V1).registry;
     for operation in [build_guarded_transfer(1, 1), build_record_operation(&five_changes[..1])] {
-        let error = registry.check_upgrades(&operation, RegistryVersion(0)).err();
+        let signed = operation.sign(registry.get_network(), &derive_key("wallet", 0));
+        let error = registry.check_upgrades(&signed, RegistryVersion(0)).err();
         assert_eq!(error, Some(OperationError::NotUpgraded(ChainId(0))));
     }
 }
@@ -261,12 +262,12 @@ fn the_signature_and_the_ledger_hash_cover_a_guard_and_the_content_hash_does_not
     let hash_ledger = |signed: &SignedOperation| {
         LedgerBatch::new(std::slice::from_ref(signed), 0).compute_ledger_hash()
     };
-    assert!(signed.build_check(network).is_valid());
+    assert!(signed.verify_signature(network).is_ok());
     assert_eq!(decode(&encode(&signed)).as_ref(), Ok(&signed));
     for guard in [None, build_guarded_transfer(1, 8).guard, build_guarded_transfer(2, 7).guard] {
         let mut changed = signed.clone();
         changed.operation.guard = guard;
-        assert!(!changed.build_check(network).is_valid());
+        assert!(changed.verify_signature(network).is_err());
         assert_eq!(changed.compute_content_hash(), signed.compute_content_hash());
         assert_ne!(hash_ledger(&changed), hash_ledger(&signed));
     }
@@ -276,10 +277,10 @@ fn the_signature_and_the_ledger_hash_cover_a_guard_and_the_content_hash_does_not
 fn operations_match_the_test_vectors() {
     let lines = include_str!("version_2_vectors.txt").lines().filter(|line| !line.starts_with('#'));
     let vectors = Vec::from_iter(lines.map(|line| Vec::from_iter(line.split(' '))));
-    assert_eq!(vectors.len(), 5);
+    assert_eq!(vectors.len(), 8);
     for vector in vectors {
         let signed = decode::<SignedOperation>(&hex::decode(vector[1]).unwrap()).unwrap();
-        assert!(signed.build_check(NetworkId([7; 32])).is_valid(), "{}", vector[0]);
+        assert!(signed.verify_signature(NetworkId([7; 32])).is_ok(), "{}", vector[0]);
         let ledger_hash = LedgerBatch::new(std::slice::from_ref(&signed), 0).compute_ledger_hash();
         let actual = [&encode(&signed)[..], &signed.compute_content_hash(), &ledger_hash];
         assert_eq!(actual.map(hex::encode), vector[1..], "{}", vector[0]);

@@ -17,7 +17,7 @@ use crate::backup::serve_backups;
 use crate::commit_batcher::CommitBatcher;
 use crate::failure_detector::LeaderContact;
 use crate::gate::{Gate, Report};
-use crate::history::{History, HistoryFile, HistoryState, StoredHistory};
+use crate::history::{History, HistoryFile, HistoryState, LegacyFindings, StoredHistory};
 use crate::leadership::{LeaderCheck, LeaderPolicy, RedirectSeries, create_policy};
 use crate::log::{Log, RecoveryScope};
 use crate::messages::Refusal;
@@ -83,6 +83,7 @@ pub(crate) struct ReplicaContext {
     pub has_unserved_callers: AtomicBool,
     /// See [`Replica::set_disk_unconfirmed`](crate::Replica::set_disk_unconfirmed).
     pub is_disk_unconfirmed: AtomicBool,
+    pub legacy_findings: Mutex<LegacyFindings>,
     gate: Mutex<Gate>,
 }
 
@@ -201,6 +202,7 @@ impl ReplicaContext {
             redirects: Mutex::default(),
             has_unserved_callers: AtomicBool::new(false),
             is_disk_unconfirmed: AtomicBool::new(false),
+            legacy_findings: Mutex::default(),
             gate: Mutex::new(gate),
         });
         let mut tasks = JoinSet::new();

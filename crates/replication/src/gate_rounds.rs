@@ -9,8 +9,8 @@ use crate::Role;
 use crate::context::ReplicaContext;
 use crate::gate::Report;
 use crate::history::{
-    Decision, HistoryReport, LegacyLog, change_history, check_legacy_logs, decide_history,
-    find_latest_report, may_discard_data, rename_directory, restart_process,
+    Decision, HistoryReport, LegacyConflict, LegacyLog, change_history, check_legacy_logs,
+    decide_history, find_latest_report, may_discard_data, rename_directory, restart_process,
 };
 use crate::messages::{ControlRequest, Refusal};
 use crate::peers::PeerError;
@@ -159,6 +159,13 @@ impl<'a> GateRounds<'a> {
                 return Err(Restarting);
             }
             (Decision::Run, _) | (_, true) => {}
+            (Decision::Create(_), false) if self.has_void_tail(&reports) => {
+                tracing::warn!(
+                    "this data is of release 0.2.0 or earlier, and a peer's log has replaced its \
+                     last entries, so the replica copies its peers' data instead"
+                );
+                return self.restart_empty(&reports).await;
+            }
             (Decision::Create(_), false) if !self.may_merge_logs(&reports).await => {}
             (Decision::Join(change) | Decision::Create(change), false) => {
                 let version = reports[usize::from(context.peers.own_index)].state.version;
@@ -170,6 +177,15 @@ impl<'a> GateRounds<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the replica with the most recent log has found this one's last entry void.
+    fn has_void_tail(&self, reports: &PerReplica<HistoryReport>) -> bool {
+        let (own_index, latest) = (self.context.peers.own_index, find_latest_report(reports));
+        let own_tail = reports[usize::from(own_index)].last_log_id.map(|id| (own_index, id));
+        let peers = self.reports.lock();
+        let latest = peers.iter().find(|peer| peer.history == *latest);
+        own_tail.is_some() && latest.and_then(|it| it.legacy_log.as_ref()?.void_tail) == own_tail
     }
 
     /// A history that continues a legacy log is created by that log's replica, once it has compared its
@@ -197,6 +213,11 @@ impl<'a> GateRounds<'a> {
         else {
             return true;
         };
+        if let LegacyConflict::VoidTail { .. } = conflict {
+            tracing::info!(%conflict, "waiting for a peer");
+            self.publish_waiting_role();
+            return false;
+        }
         if !self.has_diverged() {
             tracing::error!(%conflict, "this log does not continue its peers'");
         }
@@ -252,18 +273,16 @@ impl<'a> GateRounds<'a> {
             ),
             false => self.publish_divergence(&reports),
         }
-        if is_replaceable {
-            match rename_directory(context).await {
-                Ok(()) => {
-                    restart_process(context);
-                    return Err(Restarting);
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot rename the data directory");
-                    self.publish_divergence(&reports);
-                }
-            }
+        if is_replaceable { self.restart_empty(&reports).await } else { Ok(()) }
+    }
+
+    async fn restart_empty(&self, reports: &PerReplica<HistoryReport>) -> Result<(), Restarting> {
+        if let Err(error) = rename_directory(self.context).await {
+            tracing::warn!(%error, "cannot rename the data directory");
+            self.publish_divergence(reports);
+            return Ok(());
         }
-        Ok(())
+        restart_process(self.context);
+        Err(Restarting)
     }
 }

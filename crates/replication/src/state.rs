@@ -18,7 +18,7 @@ use crate::raft_types::Output;
 pub trait StateMachine: Send + Sized + 'static {
     type Output: Send + 'static;
 
-    /// How long a flush waits before it replaces the state on disk. A recovery can take a surviving disk
+    /// How long the group must go on committing before a flush replaces the state on disk. A recovery can take a surviving disk
     /// back to any later entry, but never before its flush.
     const FLUSH_DELAY: Duration = Duration::ZERO;
 
@@ -52,6 +52,12 @@ pub trait StateMachine: Send + Sized + 'static {
         _key: PublicKey,
     ) -> BoxFuture<'static, bool> {
         Box::pin(std::future::ready(false))
+    }
+
+    /// Returns whether the state would have seen `_key` after `_command`, if release 0.2.0 or earlier
+    /// proposed that.
+    fn shows_aggregator_key(_command: &[u8], _network: NetworkId, _key: PublicKey) -> bool {
+        false
     }
 
     /// Tells the archiver how far the applied entries reach.
@@ -98,6 +104,7 @@ pub(crate) trait SharedState: Send + Sync {
     fn load_separate_state(&self, store: Store) -> Arc<dyn SharedState>;
     fn is_irrevocable(&self, command: &[u8]) -> bool;
     fn find_next_aggregator_key(&self, command: &[u8]) -> Option<PublicKey>;
+    fn shows_aggregator_key(&self, command: &[u8], network: NetworkId, key: PublicKey) -> bool;
     fn get_flush_delay(&self) -> Duration;
     fn get_active_version(&self) -> &Arc<ActiveVersion>;
 }
@@ -159,6 +166,10 @@ impl<M: StateMachine> SharedState for TypedState<M> {
 
     fn find_next_aggregator_key(&self, command: &[u8]) -> Option<PublicKey> {
         M::find_next_aggregator_key(command)
+    }
+
+    fn shows_aggregator_key(&self, command: &[u8], network: NetworkId, key: PublicKey) -> bool {
+        M::shows_aggregator_key(command, network, key)
     }
 
     fn get_flush_delay(&self) -> Duration {

@@ -22,6 +22,16 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_IDLE_CONNECTIONS: usize = 8;
 /// Bounds the body of an error, and what a response may have beyond the requested range.
 const MAX_EXCESS_BYTES: usize = 64 << 10;
+/// A page of a listing has up to 1,000 objects, each with a key of up to 1 KiB and its properties.
+const MAX_LIST_PAGE_BYTES: usize = 4 << 20;
+
+fn compute_max_body_bytes(request: &HttpRequest) -> usize {
+    let mut parameters = request.uri().query().unwrap_or_default().split('&');
+    match parameters.any(|parameter| parameter == "list-type=2") {
+        true => MAX_LIST_PAGE_BYTES,
+        false => parse_range_length(request).unwrap_or(0) + MAX_EXCESS_BYTES,
+    }
+}
 
 /// Returns `None` unless `request` has a range with both bounds.
 fn parse_range_length(request: &HttpRequest) -> Option<usize> {
@@ -62,7 +72,7 @@ impl HyperClient {
 #[async_trait::async_trait]
 impl HttpService for HyperClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let max_body_bytes = parse_range_length(&request).unwrap_or(0) + MAX_EXCESS_BYTES;
+        let max_body_bytes = compute_max_body_bytes(&request);
         let response = self.0.request(request).await.map_err(|error| {
             let kind =
                 if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };

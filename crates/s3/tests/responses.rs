@@ -55,6 +55,27 @@ fn an_upload_has_a_checksum_and_the_latest_readable_session_token() {
 }
 
 #[test]
+fn a_listing_reads_full_pages() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let store = S3Store::new(build_location(&listener), build_credential(None));
+    thread::spawn(move || {
+        for (page, token) in [(0, "<NextContinuationToken>1</NextContinuationToken>"), (1, "")] {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+            let objects = String::from_iter((0..1_000).map(|index| {
+                let time = "<LastModified>2020-01-01T00:00:00Z</LastModified>";
+                format!("<Contents><Key>main/log/{page}{index:0>900}</Key><Size>1</Size>{time}</Contents>")
+            }));
+            let body = format!("<ListBucketResult>{objects}{token}</ListBucketResult>");
+            let headers = format!("content-length: {}\r\nconnection: close", body.len());
+            write!(stream, "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}").unwrap();
+        }
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    assert_eq!(runtime.block_on(store.list_objects("log")).unwrap().len(), 2_000);
+}
+
+#[test]
 fn an_oversized_response_is_not_read_to_its_end() {
     for status in ["206 Partial Content", "403 Forbidden"] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

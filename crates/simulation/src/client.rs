@@ -56,6 +56,7 @@ pub struct Client {
     chains: Arc<[ChainConnections]>,
     /// Where calls that are retried go.
     retry_target: Target,
+    pub(crate) forwarded_address: Option<&'static str>,
 }
 
 struct ChainConnections {
@@ -83,12 +84,19 @@ impl Client {
             history,
             chains,
             retry_target: Target::Leader,
+            forwarded_address: None,
         }
     }
 
     /// Returns a client that sends the calls that it retries to `target`.
     pub fn with_retry_target(&self, target: Target) -> Self {
         Self { retry_target: target, ..self.clone() }
+    }
+
+    /// Returns a client whose calls count as one client's at a gateway. Otherwise each connection is a
+    /// client. It requires `Configuration::has_trusted_proxy`.
+    pub fn with_forwarded_address(&self, address: &'static str) -> Self {
+        Self { forwarded_address: Some(address), ..self.clone() }
     }
 
     /// Gives the operator's client the records and the credential that its commands have written.
@@ -127,7 +135,7 @@ impl Client {
         let seed = self.endpoint.get_host().get_random_seed();
         let transfer_id = TransferId(std::array::from_fn(|index| seed[index]));
         let operation = Operation { chain, transfer_id, valid_until_ms, action, guard: None };
-        operation.sign(self.network.id, &self.network.wallet_keys[wallet_index])
+        self.network.wallet_keys[wallet_index].sign_operation(self.network.id, operation)
     }
 
     /// Calls once. A call without an answer is `Unavailable`.

@@ -32,11 +32,17 @@ pub struct Configuration {
     pub has_bursts: bool,
     /// Whether it sends returnable outputs, and opens and blocks wallets.
     pub has_returns: bool,
+    /// Whether three of the wallets have P-256, Ethereum and threshold keys.
+    pub has_wallet_keys: bool,
+    /// Whether the last chain is retired, with the faults of that instead of any other.
+    pub has_retirement: bool,
     /// Whether the nodes share hosts whose supervisors follow a controller. Otherwise each has its own.
     pub has_controller: bool,
     /// Whether the network is recovered from a backup before the other faults. Not with `has_controller`.
     pub has_recovery: bool,
     pub has_object_store: bool,
+    /// Whether the gateways trust the address of `Client::with_forwarded_address`.
+    pub has_trusted_proxy: bool,
     /// Whether an archiver runs, and a disaster follows the other faults. Not with `has_recovery` or `has_controller`.
     pub has_archiver: bool,
     /// Whether a rolling upgrade, with rollbacks, overlaps the other faults. Not with `has_controller`.
@@ -72,9 +78,12 @@ impl Configuration {
             protocol_version: ProtocolVersion::V2,
             has_bursts: false,
             has_returns: false,
+            has_wallet_keys: false,
+            has_retirement: false,
             has_controller: false,
             has_recovery: false,
             has_object_store: false,
+            has_trusted_proxy: false,
             has_archiver: false,
             has_upgrade: false,
             warm_up_duration: Duration::ZERO,
@@ -89,6 +98,13 @@ impl Configuration {
             (settings.offload_delay_ms, settings.min_segment_bytes) = (500, 512);
         }
         Self { has_object_store: true, ..self }
+    }
+
+    /// Makes a run retire its last chain, to which two others send exits.
+    pub fn with_retirement(mut self) -> Self {
+        self.chains.resize(3, ChainSettings::default());
+        let (protocol_version, quota) = (ProtocolVersion::V2, Quota::default());
+        Self { has_retirement: true, protocol_version, quota, ..self }
     }
 
     /// Adds an object store and an archiver. A log that is purged at once could not be followed.
@@ -149,9 +165,12 @@ impl Configuration {
             protocol_version: if seed % 11 < 4 { ProtocolVersion::V1 } else { ProtocolVersion::V2 },
             has_bursts,
             has_returns: false,
+            has_wallet_keys: false,
+            has_retirement: false,
             has_controller: false,
             has_recovery: false,
             has_object_store: false,
+            has_trusted_proxy: false,
             has_archiver: false,
             has_upgrade: false,
             warm_up_duration: Duration::ZERO,

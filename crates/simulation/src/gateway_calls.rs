@@ -309,10 +309,13 @@ impl Client {
         let handshake = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await;
         let (mut sender, connection) = handshake.map_err(report_unavailable)?;
         tokio::spawn(connection);
-        let request = hyper::Request::post(format!("/buttonwood.v1.Buttonwood/{method}"))
+        let mut request = hyper::Request::post(format!("/buttonwood.v1.Buttonwood/{method}"))
             .header(HOST, address)
-            .header(CONTENT_TYPE, "application/proto")
-            .body(Full::new(body));
+            .header(CONTENT_TYPE, "application/proto");
+        if let Some(address) = self.forwarded_address {
+            request = request.header("x-forwarded-for", address);
+        }
+        let request = request.body(Full::new(body));
         let response = sender.send_request(request.expect("the request is well formed")).await;
         let (head, body) = response.map_err(report_unavailable)?.into_parts();
         Ok((head.status.is_success(), body.collect().await.map_err(report_unavailable)?.to_bytes()))

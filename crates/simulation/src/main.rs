@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use buttonwood_simulation::{Configuration, Counters, Report, run_seed};
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 /// The system's allocator takes a ninth of a seed's CPU time.
 #[global_allocator]
@@ -49,6 +49,20 @@ struct Arguments {
     /// Sends returnable outputs, and opens and blocks wallets.
     #[arg(long)]
     returns: bool,
+    /// Gives three of the wallets P-256, Ethereum and threshold keys.
+    #[arg(long)]
+    wallet_keys: bool,
+    /// Drains, sweeps and retires the last chain, and refunds under faults, instead of the other faults.
+    #[arg(long, conflicts_with_all = ["placement", "archive", "upgrade", "recovery"])]
+    retirement: bool,
+}
+
+/// Returns the flags among `arguments` that take no value, each after a space, so that no mode is left out.
+fn format_modes(arguments: impl Iterator<Item = String>) -> String {
+    let command = Arguments::command();
+    let flags = command.get_arguments().filter(|it| !it.get_action().takes_values());
+    let flags = Vec::from_iter(flags.filter_map(|it| Some(format!("--{}", it.get_long()?))));
+    arguments.filter(|it| flags.contains(it)).map(|it| format!(" {it}")).collect()
 }
 
 fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
@@ -58,8 +72,11 @@ fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
         has_recovery: arguments.recovery,
         has_upgrade: arguments.upgrade,
         has_returns: arguments.returns,
+        has_wallet_keys: arguments.wallet_keys,
         ..Configuration::draw(seed)
     };
+    let configuration =
+        if arguments.retirement { configuration.with_retirement() } else { configuration };
     let configuration =
         if arguments.archive { configuration.with_archiver() } else { configuration };
     if arguments.log_level.is_some() {
@@ -114,13 +131,8 @@ fn main() -> ExitCode {
                 Err(message) => {
                     failure_count += 1;
                     println!("seed {seed} failed: {}", message.replace('\n', " "));
-                    let mode = match (arguments.placement, arguments.recovery) {
-                        (true, _) => " --placement",
-                        (_, true) => " --recovery",
-                        _ => "",
-                    };
-                    let upgrade = if arguments.upgrade { " --upgrade" } else { "" };
-                    println!("  replay: {COMMAND} --seed {seed}{mode}{upgrade} --log-level info");
+                    let modes = format_modes(std::env::args().skip(1));
+                    println!("  replay: {COMMAND} --seed {seed}{modes} --log-level info");
                 }
             }
         }
@@ -131,4 +143,13 @@ fn main() -> ExitCode {
     }
     println!("{failure_count} of {} seeds failed", arguments.count);
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_replay_command_keeps_every_mode() {
+        let arguments = "--seed 7 --archive --count 9 --returns".split(' ').map(str::to_owned);
+        assert_eq!(super::format_modes(arguments), " --archive --returns");
+    }
 }

@@ -2,10 +2,9 @@
 
 use buttonwood_deployment::object_store::{S3Credential, S3Location};
 use buttonwood_deployment::{ChainSpec, NetworkSpec, ObjectStoreSpec, SigningKeys};
-use buttonwood_protocol::testing::derive_key;
+use buttonwood_protocol::testing::{Scheme, TestWallet, derive_key};
 use buttonwood_protocol::{
-    Address, Allocation, Amount, ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, SecretKey,
-    TokenId,
+    Address, Allocation, Amount, ChainGenesis, ChainId, Genesis, KeyHolder, NetworkId, TokenId,
 };
 
 use crate::Configuration;
@@ -16,6 +15,9 @@ use crate::deployment_files::DeploymentFiles;
 const RICH_WALLET_COUNT: usize = 3;
 /// The other wallets start with about one payment's amount, so that their balances decide.
 pub(crate) const WALLET_COUNT: usize = 5;
+/// With `has_wallet_keys`. The token authority can also sign before an upgrade.
+const WALLET_SCHEMES: [Scheme; WALLET_COUNT] =
+    [Scheme::Ed25519, Scheme::Threshold, Scheme::P256, Scheme::Ethereum, Scheme::Ed25519];
 pub(crate) const MAX_PAYMENT_AMOUNT: u64 = 100;
 const RICH_BALANCE: u128 = 1 << 40;
 
@@ -41,17 +43,18 @@ pub(crate) struct Network {
     pub id: NetworkId,
     pub genesis: Genesis,
     pub chain_geneses: Vec<ChainGenesis>,
-    pub wallet_keys: Vec<SecretKey>,
+    pub wallet_keys: Vec<TestWallet>,
     pub wallets: Vec<Address>,
 }
 
 impl Network {
     /// Takes the genesis time and the credentials from the simulated process that calls it.
     pub fn generate(configuration: Configuration) -> Self {
-        let wallet_keys =
-            Vec::from_iter((0..WALLET_COUNT as u32).map(|index| derive_key("wallet", index)));
-        let wallets =
-            Vec::from_iter(wallet_keys.iter().map(|key| Address::from(key.get_public_key())));
+        let wallet_keys = Vec::from_iter((0..).zip(WALLET_SCHEMES).map(|(index, scheme)| {
+            let scheme = if configuration.has_wallet_keys { scheme } else { Scheme::Ed25519 };
+            TestWallet::new(scheme, derive_key("wallet", index))
+        }));
+        let wallets = Vec::from_iter(wallet_keys.iter().map(|wallet| wallet.key.compute_address()));
         let chains = (0..configuration.chains.len() as u32).map(ChainId);
         let tokens = Vec::from_iter(chains.clone().map(get_token));
         let allocations =
@@ -83,6 +86,9 @@ impl Network {
             ..NetworkSpec::new(vec![chain_spec; tokens.len()])
         };
         spec.settings.aggregator = configuration.aggregator.clone();
+        if configuration.has_trusted_proxy {
+            spec.settings.gateway.trusted_proxies = vec!["127.0.0.1".into()];
+        }
         if configuration.has_archiver {
             spec.object_store = Some(build_archiver_store());
             (

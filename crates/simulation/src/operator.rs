@@ -11,6 +11,8 @@ use buttonwood_protocol::{
 };
 use buttonwood_runtime::next_version::NEXT_FORMAT_VERSION;
 use buttonwood_runtime::simulation::MachineId;
+use futures::FutureExt;
+use send_wrapper::SendWrapper;
 use tokio::time::{Instant, sleep};
 
 use crate::deployment_files::DeploymentFiles;
@@ -28,6 +30,13 @@ pub enum OperatorCommand {
         is_active: bool,
     },
     CloseChain(ChainId),
+    DrainChain {
+        chain: ChainId,
+        successor: ChainId,
+    },
+    RetireChain(ChainId),
+    /// Repeats the lost registry changes, and installs the aggregator's next key.
+    AcceptLoss(PublicKey),
     UpgradeChain(ChainId),
     SetChainQuota {
         chain: ChainId,
@@ -82,12 +91,22 @@ impl OperatorCommand {
                 (Operator::new(deployment)?, Instant::now() + COMMAND_TIMEOUT);
             return operator.finalize_groups(&groups, NEXT_FORMAT_VERSION, deadline).await;
         }
+        if let Self::AcceptLoss(key) = self {
+            let acceptance = SendWrapper::new(
+                RegistryAdmin::accept_loss(deployment, COMMAND_TIMEOUT, key, false).boxed_local(),
+            );
+            return acceptance.await.map(drop);
+        }
         let mut admin = RegistryAdmin::open(deployment, COMMAND_TIMEOUT).await?;
         match self {
             Self::SetChainActive { chain, is_active } => {
                 admin.set_chain_active(chain, is_active).await
             }
             Self::CloseChain(chain) => admin.close_chain(chain).await,
+            Self::DrainChain { chain, successor } => {
+                admin.set_chain_draining(chain, Some(successor), true).await
+            }
+            Self::RetireChain(chain) => admin.retire_chain(chain).await,
             Self::UpgradeChain(chain) => admin.upgrade_chains(&[chain]).await,
             Self::SetChainQuota { chain, quota } => {
                 admin
@@ -112,7 +131,7 @@ impl OperatorCommand {
             }
             Self::RotateKey { holder, key } => admin.rotate_key(holder, key, false).await,
             Self::RotateOperatorKey => admin.rotate_operator_key().await,
-            Self::ReplaceHost { .. } | Self::FinalizeUpgrade(_) => {
+            Self::ReplaceHost { .. } | Self::FinalizeUpgrade(_) | Self::AcceptLoss(_) => {
                 unreachable!("it has returned above")
             }
         }?;

@@ -183,7 +183,7 @@ fn run_for_random_duration(cluster: &mut Cluster) {
 }
 
 /// Returns the disk that `node` has after a restore from the present backup of its group's leader.
-fn back_up_disk(cluster: &mut Cluster, node: NodeId) -> (NodeId, SimulatedDisk) {
+pub(crate) fn back_up_disk(cluster: &mut Cluster, node: NodeId) -> (NodeId, SimulatedDisk) {
     let leader = cluster.wait_for_leader(node.get_group().expect("the node is a replica"));
     let program = cluster.programs[&cluster.get_machine(node)].clone();
     let disk = cluster.run_as_operator("taking a backup", move |client| {

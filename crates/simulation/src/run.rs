@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use buttonwood_protocol::encode;
 
-use crate::checks::list_violations;
+use crate::checks::{list_refunds, list_violations};
 use crate::disaster::lose_disks_and_recover;
 use crate::faults::FaultInjector;
 use crate::hosts::inject_host_faults;
 use crate::recovery::lose_and_recover_history;
+use crate::retirement::retire_last_chain;
 use crate::undecided_expiry::resolve_undecided_expiries;
 use crate::{ClockFaults, Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
 
@@ -42,6 +43,8 @@ pub fn run_seed(configuration: Configuration) -> Report {
     let mut clock_faults = ClockFaults::default();
     if cluster.network.configuration.has_controller {
         inject_host_faults(&mut cluster);
+    } else if cluster.network.configuration.has_retirement {
+        cluster.simulation.run_for(FAULT_DURATION / 5);
     } else {
         let mut injector = FaultInjector::new(&mut cluster, aggregator_key);
         injector.inject_faults(FAULT_DURATION);
@@ -50,6 +53,9 @@ pub fn run_seed(configuration: Configuration) -> Report {
         resolve_undecided_expiries(&mut cluster, &workload, &clock_faults);
     }
     workload.finish(&mut cluster);
+    if cluster.network.configuration.has_retirement {
+        retire_last_chain(&mut cluster);
+    }
     if cluster.network.configuration.has_archiver {
         check_cluster(&mut cluster, clock_faults.clone());
         lose_disks_and_recover(&mut cluster);
@@ -88,6 +94,9 @@ fn count_outcome(outcome: &Outcome, counters: &mut Counters) {
     counters.add_count("run: registry versions", outcome.registry_entries.len() as u64);
     for epoch in outcome.epochs.iter().flatten() {
         counters.add_count("run: epochs", 1);
+        let operations = epoch.record.operations.iter().filter(|it| !it.signer.is_ed25519());
+        counters.add_count("run: operations of other keys than Ed25519", operations.count() as u64);
+        counters.add_count("run: refunds", list_refunds(epoch).count() as u64);
         counters.add_count("run: operations", epoch.record.operations.len() as u64);
         counters.add_count("run: credits", epoch.certificate.header.claim_count.into());
         counters

@@ -1,10 +1,10 @@
-//! The end of a run: requires that every exit is credited or returned, and that the replicas agree, and exports
-//! the final state.
+//! The end of a run: requires that every exit is credited, returned or refunded unless a retirement has
+//! stranded it, and that the replicas agree, and exports the final state.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use buttonwood_messages::aggregator::GetRegistry;
+use buttonwood_messages::aggregator::{GetNetworkStatus, GetRegistry};
 use buttonwood_messages::chain::{
     GetBalances, GetCertificate, GetClaimProof, GetReplicaStatus, ReadEpochs,
 };
@@ -18,7 +18,7 @@ use buttonwood_transport::testing::list_replicas;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::checks::{find_exit_epoch, list_claims, list_exits};
+use crate::checks::{find_exit_epoch, list_claims, list_exits, list_refunds};
 use crate::{Client, Cluster, Outcome, Target};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -62,7 +62,9 @@ fn export_outcome(cluster: &mut Cluster, mut epochs: Epochs) -> Outcome {
     let (epochs, registry_entries, calls, checkpoints) = {
         let history = cluster.history.clone();
         cluster.run_as_operator("exporting the chains", |client| async move {
-            for chain in client.network.list_chains() {
+            let registry = fetch_registry(&client).await;
+            // A retired chain answers no such read if its last epochs are uncertified.
+            for chain in client.network.list_chains().filter(|it| !registry.is_chain_retired(*it)) {
                 let call = GetBalances { wallets: client.network.wallets.clone(), token: None };
                 client.retry_call(chain, call).await.expect("the balances can be read");
             }
@@ -103,11 +105,22 @@ async fn credit_exits(client: Client) -> Epochs {
         for (exit, _) in epochs.iter().flatten().flat_map(list_claims) {
             open.remove(&(exit.source, exit.position));
         }
+        for exit in epochs.iter().flatten().flat_map(list_refunds) {
+            open.remove(&(exit.source, exit.position));
+        }
+        let registry = fetch_registry(&client).await;
+        open.retain(|_, exit| {
+            let (terms, is_retired) =
+                (exit.payment.terms, |chain| registry.is_chain_retired(chain));
+            !(terms.is_return() && is_retired(exit.destination)
+                || terms.is_returnable() && is_retired(exit.source))
+        });
         if open.is_empty() {
             return epochs;
         }
         let needs_claim = |exit: &Exit| {
-            exit.payment.claim_mode == ClaimMode::Manual || is_over_quota(&epochs, exit)
+            (exit.payment.claim_mode == ClaimMode::Manual || is_over_quota(&epochs, exit))
+                && !registry.is_chain_retired(exit.destination)
         };
         let manual = Vec::from_iter(open.into_values().filter(needs_claim)).into_iter();
         join_all(manual.map(|exit| claim_exit(&client, exit))).await;
@@ -125,21 +138,32 @@ async fn claim_exit(client: &Client, Exit { source, position, .. }: Exit) {
     client.submit_claim(proof.bundle).await;
 }
 
-/// Appends each chain's epochs up to its latest certified one.
-async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
+pub(crate) async fn fetch_registry(client: &Client) -> Registry {
     let mut registry =
         Registry::from_genesis(&client.network.genesis).expect("the genesis is valid");
     for entry in client.call_aggregator(GetRegistry { after: RegistryVersion(0) }).await {
         registry.apply_entry(entry).expect("the aggregator's registry is valid");
     }
+    registry
+}
+
+/// Appends each chain's epochs up to its latest certified one.
+pub(crate) async fn extend_epochs(client: &Client, epochs: &mut Epochs) {
+    let registry = fetch_registry(client).await;
     let lease_end = Instant::now() + HISTORY_LEASE_DURATION;
     for (chain, epochs) in (0..).map(ChainId).zip(epochs) {
-        let latest = client.retry_call(chain, GetCertificate { height: None }).await;
-        let height = latest.expect("the latest certificate can be read").header.height;
+        let height = if registry.is_chain_retired(chain) {
+            client.call_aggregator(GetNetworkStatus).await.chains[chain.0 as usize].header.height
+        } else {
+            let latest = client.retry_call(chain, GetCertificate { height: None }).await;
+            latest.expect("the latest certificate can be read").header.height
+        };
         while (epochs.len() as u64) < height.0 {
             let from_height = Height(epochs.len() as u64 + 1);
+            let max_count = (height.0 - epochs.len() as u64) as u32;
+            let max_count = if registry.is_chain_retired(chain) { max_count } else { u32::MAX };
             let may_miss_rotation = Instant::now() <= lease_end;
-            let page = client.retry_call(chain, ReadEpochs { from_height, max_count: u32::MAX });
+            let page = client.retry_call(chain, ReadEpochs { from_height, max_count });
             let page = page.await.expect("certified epochs can be read");
             // A sequencer learns of a key rotation before it renews its lease. A later page must pass the audit.
             let lacks_proof = |CertifiedEpoch { certificate, .. }: &CertifiedEpoch| {

@@ -8,6 +8,7 @@ mod layout_check;
 mod node_runner;
 mod process;
 mod rotating_log;
+mod stop_plan;
 mod supervisor;
 
 pub use bundle_files::{read_files, write_files};

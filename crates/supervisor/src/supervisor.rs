@@ -17,10 +17,11 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::process::Spawner;
 use super::rotating_log::RotatingLog;
+use super::stop_plan::{StopStage, plan_stop};
 use crate::NodeCommand;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +34,8 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(16);
 const MAX_STARTS_PER_STEP: usize = 256;
 /// How long a node may take to exit after SIGTERM.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stage of a planned stop waits this long for its nodes' exits. It covers a node's own handover timeout.
+const STAGE_TIMEOUT: Duration = Duration::from_millis(2_500);
 
 #[derive(Clone, Debug)]
 pub struct SupervisorOptions {
@@ -272,13 +275,37 @@ impl Supervisor {
         }
     }
 
-    /// A planned stop: every node hands over its leadership or finishes its calls, and exits.
+    /// A planned stop of a whole network: every node gets SIGTERM at once.
     pub async fn stop_nodes(mut self) {
-        (self.is_stopping, self.next_scan_time) = (true, Instant::now());
-        self.scan_directory();
+        self.prepare_stop();
+        self.nodes.values_mut().for_each(|state| state.stop_process(Instant::now()));
         while !self.nodes.is_empty() {
             self.wait_for_events().await;
         }
+    }
+
+    /// A planned stop of one host of a running network, in the stages of [`plan_stop`].
+    pub async fn drain_nodes(mut self) {
+        self.prepare_stop();
+        for StopStage { nodes, interval } in plan_stop(self.nodes.keys().copied()) {
+            for node in &nodes {
+                let Some(state) = self.nodes.get_mut(node) else { continue };
+                state.stop_process(Instant::now());
+                let next_time = Instant::now() + interval;
+                while timeout_at(next_time, self.wait_for_events()).await.is_ok() {}
+            }
+            let deadline = Instant::now() + STAGE_TIMEOUT;
+            while nodes.iter().any(|node| self.nodes.contains_key(node))
+                && timeout_at(deadline, self.wait_for_events()).await.is_ok()
+            {}
+        }
+        self.stop_nodes().await;
+    }
+
+    /// No node starts after this.
+    fn prepare_stop(&mut self) {
+        self.is_stopping = true;
+        self.nodes.retain(|_, state| state.child.is_some());
     }
 
     /// Adds new nodes and stops removed ones, if a scan is due.
@@ -298,7 +325,7 @@ impl Supervisor {
             self.nodes.entry(node).or_insert_with(|| SupervisedNode::new(now)).last_listed_at = now;
         }
         self.nodes.retain(|node, state| {
-            let is_removed = self.is_stopping || now >= state.last_listed_at + REMOVAL_DELAY;
+            let is_removed = !self.is_stopping && now >= state.last_listed_at + REMOVAL_DELAY;
             if is_removed && state.child.is_none() {
                 self.spawner.discard_memory(*node);
                 events.push(SupervisorEvent::Stopped(*node));
@@ -356,7 +383,7 @@ impl Supervisor {
         state.send_signal(Signal::KILL);
         let mut child = state.child.take().expect("a log task belongs to a process");
         let status = child.wait().expect("nothing else reaps the child");
-        if state.kill_time.is_some() {
+        if state.kill_time.is_some() || self.is_stopping {
             // A layout may start the node again, after a move that a dead peer has prevented.
             if state.stop_waiter.is_none() {
                 self.spawner.discard_memory(node);

@@ -10,10 +10,11 @@ use buttonwood_api::{
 use buttonwood_messages::aggregator::NetworkStatus;
 use buttonwood_messages::chain::ReplicaStatus;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ClaimBundle, NodeId, SignedOperation, decode};
+use buttonwood_protocol::{ClaimBundle, NodeId, SignedOperation, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::wallet_keys::OPERATIONS;
 use crate::encodings::{generate_encodings, prefix_inputs, select_choice};
 use crate::fixture::FIXTURE;
 
@@ -85,7 +86,7 @@ define_decoders! {
 
 impl ApiMessage for proto::SubmitBatchRequest {
     fn list_seeds() -> Vec<Self> {
-        let seeds = FIXTURE.iterate_operations().map(|signed| {
+        let seeds = FIXTURE.iterate_operations().chain(&OPERATIONS[..4]).map(|signed| {
             let encoded = proto::Operation { encoded: encode_field(signed), ..Default::default() };
             Self {
                 operations: vec![signed.into(), encoded],
@@ -104,7 +105,10 @@ impl ApiMessage for proto::SubmitBatchRequest {
             let Ok(signed) = SignedOperation::try_from(operation) else { return false };
             // An encoded withdrawal may have more outputs than the readable form allows.
             let readable = SignedOperation::try_from(&proto::Operation::from(&signed));
-            readable.inspect(|readable| assert_eq!(*readable, signed)).is_ok()
+            // It also converts a high `s`.
+            let signature = signed.signer.parse_signature(&encode(&signed.signature));
+            let expected = signature.map(|signature| SignedOperation { signature, ..signed });
+            readable.map(|readable| assert_eq!(Some(readable), expected)).is_ok()
         })
     }
 }
@@ -166,7 +170,7 @@ impl ApiMessage for proto::GetNetworkInfoResponse {
     fn list_seeds() -> Vec<Self> {
         let checkpoint = FIXTURE.epochs.last().map(|epoch| &epoch.certificate.inclusion.checkpoint);
         let nodes = vec![(NodeId::Gateway(0), "gateway.invalid:8000".into())];
-        vec![Self::new(&FIXTURE.origin.genesis, &FIXTURE.registry, checkpoint, nodes)]
+        vec![Self::new(Some(&FIXTURE.origin.genesis), &FIXTURE.registry, checkpoint, nodes)]
     }
 
     fn convert(self) -> bool {

@@ -112,7 +112,7 @@ pub fn list_texts() -> Vec<Vec<u8>> {
     let signed = &FIXTURE.epochs[0].record.operations[0];
     let texts = [
         signed.compute_sender().to_string(),
-        signed.signature.to_string(),
+        signed.compute_committed_signature().to_string(),
         signed.operation.transfer_id.to_string(),
         FIXTURE.registry.get_network().to_string(),
         REPLICA.to_string(),

@@ -1,13 +1,16 @@
 //! The target for a chain's log entries in rows.
 
-use buttonwood_chain_state::testing::{FIRST_UPGRADED_SEED, TestChain, build_row_command};
+use buttonwood_chain_state::testing::{
+    FIRST_EXTENDED_KEY_SEED, FIRST_UPGRADED_SEED, TestChain, build_row_command,
+};
 use buttonwood_chain_state::{Command, RowEntry};
 use buttonwood_protocol::LedgerBatch;
 use buttonwood_replication::StateMachine;
 
 pub fn list_entries() -> Vec<Vec<u8>> {
     let mut chain = TestChain::new();
-    Vec::from_iter((1..=12).chain(FIRST_UPGRADED_SEED..FIRST_UPGRADED_SEED + 12).map(|seed| {
+    let seeds = [1, FIRST_UPGRADED_SEED, FIRST_EXTENDED_KEY_SEED].map(|first| first..first + 12);
+    Vec::from_iter(seeds.into_iter().flatten().map(|seed| {
         let command =
             build_row_command(chain.seal_random_epoch(seed, seed as usize % 7, true), None);
         chain.machine.apply(&mut chain.store, &command);

@@ -22,10 +22,12 @@ import {
   requireSdkError,
   throwAsRetriable,
 } from "./error.js";
+import type { ExternalWallet } from "./external-wallet.js";
 import * as listings from "./listings.js";
 import { fetchStatement, type Statement, type StatementQuery } from "./statement.js";
 import { WaitingFor } from "./proto.js";
 import { verifyAnswer } from "./protocol/answers.js";
+import { computeAddress } from "./protocol/hashes.js";
 import {
   type ClaimReceipt,
   type EpochTransfers,
@@ -69,12 +71,14 @@ import {
   decodeSignedOperation,
   encodeSignedOperation,
   generateTransferId,
-  getAddress,
+  getSignerAddress,
   type Signer,
   signOperation,
 } from "./wallet.js";
 
 const DEFAULT_LIFETIME_MS = 300_000;
+/** A chain extends a refusal by at most this. */
+const MAX_REFUSAL_EXTENSION_MS = 300_000;
 /** No later signing can avoid these. */
 const CODES_OF_EVERY_SIGNING = ["INVALID_ADDRESS", "INVALID_SIGNATURE", "TRANSFER_ID_CONFLICT"];
 /** For each chain. An operation's timeout starts only when it enters this window. */
@@ -200,7 +204,7 @@ export class Client {
    * signing of the id may still execute.
    */
   async signAction(
-    wallet: Signer,
+    wallet: Signer | ExternalWallet,
     chain: number,
     action: Action,
     options: SignOptions = {},
@@ -249,17 +253,34 @@ export class Client {
     const checkpointTimeMs =
       lifetimeMs >= DEFAULT_LIFETIME_MS ? this.#verifier.getCheckpointTimeMs() : undefined;
     const requestedMs = (checkpointTimeMs ?? timeMs) + BigInt(lifetimeMs);
-    return this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
+    const validUntilMs = this.#signingTimes.chooseValidUntilMs(transferId, requestedMs);
+    if (retriedAt) this.#signingTimes.recordRetryTime(validUntilMs, lifetimeMs);
+    return validUntilMs;
+  }
+
+  /**
+   * Returns the time up to which the refusal of a signing must cover its transfer id. If this client
+   * chose `validUntilMs`, another may have signed the id earlier, but from a later checkpoint.
+   */
+  async #chooseRefuseUntilMs(service: Service, validUntilMs: bigint): Promise<bigint> {
+    const lifetimeMs = this.#signingTimes.findRetryLifetimeMs(validUntilMs);
+    if (lifetimeMs === undefined) return validUntilMs;
+    const timeMs = await this.#verifier
+      .fetchTimeMs(service, readLocalTime(), 0)
+      .catch((error: unknown) => throwAsRetriable(classifyAttemptError(error, "the server")));
+    const latestMs = (this.#verifier.getCheckpointTimeMs() ?? timeMs) + BigInt(lifetimeMs);
+    const extensionMs = Math.min(Number(latestMs - validUntilMs), MAX_REFUSAL_EXTENSION_MS);
+    return validUntilMs + BigInt(Math.max(extensionMs, 0));
   }
 
   /** Asks only `source`, so that no destination can influence the result. */
   async #hasExecuted(
-    wallet: Signer,
+    wallet: Signer | ExternalWallet,
     source: number,
     transferId: string,
     options: CallOptions,
   ): Promise<boolean> {
-    const request = { source, sender: getAddress(wallet.publicKey), transferId };
+    const request = { source, sender: getSignerAddress(wallet), transferId };
     const { encoded } = await this.#caller
       .call((service, signal) => service.getReceipt(request, { signal }), options)
       .catch(throwAsRetriable);
@@ -269,7 +290,8 @@ export class Client {
   /**
    * Returns the verified receipt once the operation's epoch is certified. Every attempt sends the
    * same bytes. Concurrent calls share requests. After an error that is not retriable, this
-   * signing never executes: its chain has signed that error, or the operation cannot be encoded.
+   * signing never executes: its chain has signed that error, or the operation cannot be encoded. If
+   * this client signed it with a given id, nor does an earlier signing of that id with its lifetime.
    */
   async submit(signed: SignedOperation, options?: CallOptions): Promise<OperationReceipt> {
     return this.#submitEncoded(encodeSignedOperation(signed), options);
@@ -281,12 +303,12 @@ export class Client {
    * earlier refusal, and it holds for every earlier signing with at most that lifetime.
    */
   async submitWithRenewal(
-    wallet: Signer,
+    wallet: Signer | ExternalWallet,
     signed: SignedOperation,
     options?: CallOptions,
   ): Promise<OperationReceipt> {
     const encoded = encodeSignedOperation(signed);
-    if (hex.encode(wallet.publicKey) !== hex.encode(signed.signer.key)) {
+    if (getSignerAddress(wallet) !== computeAddress(signed.signer)) {
       throw new ButtonwoodError("INVALID_ARGUMENT", "wallet is not the operation's signer");
     }
     try {
@@ -326,6 +348,8 @@ export class Client {
     };
     // After a server has reported a final error, each attempt asks for the chain's signature.
     let reported: ButtonwoodError | undefined;
+    let refuseUntilMs: bigint | undefined;
+    const { transferId, validUntilMs } = signed.operation;
     const outcome = await this.#caller.call(async (service, signal, timeoutMs) => {
       try {
         if (!reported) return await submitOnce(service, signal, timeoutMs);
@@ -334,12 +358,18 @@ export class Client {
         if (classified.retriable) throw error;
         reported = classified;
       }
-      return fetchOutcome(service, this.#verifier, encoded, reported, signal);
+      refuseUntilMs ??= await this.#chooseRefuseUntilMs(service, validUntilMs);
+      return fetchOutcome(service, this.#verifier, { encoded, refuseUntilMs }, reported, signal);
     }, options);
     if (outcome instanceof ButtonwoodError) {
       // Checkpoint time may have stepped forward since the operation was signed.
       if (outcome.code === "EXPIRED") this.#verifier.discardClockReading();
-      this.#signingTimes.observeRefusal(signed.operation.transferId, outcome.reason);
+      if (refuseUntilMs !== undefined && refuseUntilMs > validUntilMs) {
+        // From a cached checkpoint, two clients could keep refusing each other's retries.
+        this.#verifier.discardClockReading();
+        this.#signingTimes.chooseValidUntilMs(transferId, refuseUntilMs);
+      }
+      this.#signingTimes.observeRefusal(transferId, outcome.reason);
       throw outcome;
     }
     const { timeMs } = outcome.certificate.inclusion.checkpoint.checkpoint;

@@ -19,23 +19,24 @@ export function generateAnswerNonce(): string {
 export async function fetchOutcome(
   service: Service,
   verifier: Verifier,
-  encoded: Uint8Array,
+  { encoded, refuseUntilMs }: { encoded: Uint8Array; refuseUntilMs: bigint },
   reported: ButtonwoodError,
   signal: AbortSignal,
 ): Promise<OperationReceipt | ButtonwoodError> {
   const signed = decodeSignedOperation(encoded);
-  const request = { chain: signed.operation.chain, encoded, answerNonce: generateAnswerNonce() };
+  const { chain } = signed.operation;
+  const request = { chain, encoded, refuseUntilMs, answerNonce: generateAnswerNonce() };
   try {
     const response = await service.confirmOperation(request, { signal });
     return await verifier.verify(service, (registry) => {
       if (!response.error) return verifyOperationReceipt(registry, response.encodedReceipt, signed);
       const { code, message } = response.error;
-      const answer = { kind: "refusal", operation: encoded, code, message } as const;
+      const answer = { kind: "refusal", operation: encoded, refuseUntilMs, code, message } as const;
       verifyAnswer(registry, request, answer, response.encodedSignature);
       // A chain records only a refusal's code and time, so only its first answer has the cause.
       const isSameRefusal =
         code === reported.code &&
-        findRefusalTimeMs(message) === signed.operation.validUntilMs &&
+        findRefusalTimeMs(message) === refuseUntilMs &&
         findRefusalTimeMs(reported.reason) === undefined;
       return new ButtonwoodError(code, isSameRefusal ? reported.reason : message);
     });

@@ -47,7 +47,8 @@ export class ButtonwoodError extends Error {
 export function createReturnedError(returnReceipt: ReturnReceipt): ButtonwoodError {
   const { exit, reason } = returnReceipt;
   const subject = `position ${exit.position} of chain ${exit.source}`;
-  const message = `chain ${exit.destination} has returned ${subject}: ${ReturnReason[reason]}`;
+  const chain = reason === ReturnReason.RETIRED_DESTINATION ? exit.source : exit.destination;
+  const message = `chain ${chain} has returned ${subject}: ${ReturnReason[reason]}`;
   return new ButtonwoodError("TRANSFER_RETURNED", message, { returnReceipt });
 }
 

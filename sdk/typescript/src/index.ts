@@ -12,6 +12,14 @@ export {
   type WalletStates,
 } from "./client.js";
 export { ButtonwoodError } from "./error.js";
+export {
+  attachSignatures,
+  buildSigningPayload,
+  type ExternalSignature,
+  ExternalWallet,
+  type HolderSigner,
+  type SigningPayload,
+} from "./external-wallet.js";
 export type {
   BalanceQuery,
   HistoryEntry,
@@ -51,7 +59,9 @@ export type {
   WalletRecord,
   WalletState,
 } from "./protocol/schema.js";
+export type { TypedData } from "./protocol/typed-data.js";
 export { type ClaimMode, normalizeAddress } from "./protocol/values.js";
+export { type HolderKey, parseWalletKey, type WalletKey } from "./protocol/wallet-keys.js";
 export type { Statement, StatementBalance, StatementLine, StatementQuery } from "./statement.js";
 export type { OutputStatus, TransferQuery, TransferStatus } from "./status.js";
 export type { Deposit, EpochDeposits, SubscribeOptions } from "./streams.js";

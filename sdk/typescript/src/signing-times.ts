@@ -12,6 +12,19 @@ const normalizeId = (transferId: string) => transferId.trim().toLowerCase();
 export class SigningTimes {
   #current = new Map<string, bigint>();
   #previous = new Map<string, bigint>();
+  /** The lifetime of each of the latest times that were chosen for ids which another client may have signed. */
+  readonly #retryLifetimesMs = new Map<bigint, number>();
+
+  recordRetryTime(validUntilMs: bigint, lifetimeMs: number): void {
+    const lifetimesMs = this.#retryLifetimesMs;
+    lifetimesMs.set(validUntilMs, Math.max(lifetimeMs, lifetimesMs.get(validUntilMs) ?? 0));
+    const [oldestMs] = lifetimesMs.size > MAX_GENERATION_SIZE ? lifetimesMs.keys() : [];
+    if (oldestMs !== undefined) lifetimesMs.delete(oldestMs);
+  }
+
+  findRetryLifetimeMs(validUntilMs: bigint): number | undefined {
+    return this.#retryLifetimesMs.get(validUntilMs);
+  }
 
   #getLastValidUntilMs(transferId: string): bigint | undefined {
     const key = normalizeId(transferId);

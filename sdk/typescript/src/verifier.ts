@@ -154,20 +154,19 @@ export class Verifier {
 
   /**
    * With `retriedAt`, also returns `undefined` if another client may have read a later checkpoint
-   * over 1 s before that moment.
+   * over `maxAgeMs` before that moment.
    */
-  findTimeMs(retriedAt?: LocalTime): bigint | undefined {
+  findTimeMs(retriedAt?: LocalTime, maxAgeMs = MAX_RETRY_READING_AGE_MS): bigint | undefined {
     const isRecent =
-      !retriedAt ||
-      (this.#latestAt && measureIntervalMs(this.#latestAt, retriedAt) < MAX_RETRY_READING_AGE_MS);
+      !retriedAt || (this.#latestAt && measureIntervalMs(this.#latestAt, retriedAt) <= maxAgeMs);
     return isRecent ? this.estimateTimeMs() : undefined;
   }
 
-  async fetchTimeMs(service: Service, retriedAt?: LocalTime): Promise<bigint> {
+  async fetchTimeMs(service: Service, retriedAt?: LocalTime, maxAgeMs?: number): Promise<bigint> {
     // A fetch in flight may have started too early.
     await this.#refreshes.get(service);
-    if (this.findTimeMs(retriedAt) === undefined) await this.refreshNetworkInfo(service);
-    const timeMs = this.findTimeMs(retriedAt);
+    if (this.findTimeMs(retriedAt, maxAgeMs) === undefined) await this.refreshNetworkInfo(service);
+    const timeMs = this.findTimeMs(retriedAt, maxAgeMs);
     if (timeMs !== undefined) return timeMs;
     throw createUnavailableError("the checkpoint time is unknown: the aggregator did not answer");
   }

@@ -4,6 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { ButtonwoodError } from "./error.js";
+import type { ExternalWallet } from "./external-wallet.js";
 import { buildAuthorization, computeAddress } from "./protocol/hashes.js";
 import { type Operation, type SignedOperation, signedOperationCoder } from "./protocol/schema.js";
 import { decodeValue, encodeValue, parseHex } from "./protocol/values.js";
@@ -60,6 +61,10 @@ export function getAddress(publicKey: Uint8Array): string {
   return computeAddress({ kind: "ed25519", key: publicKey });
 }
 
+export function getSignerAddress(wallet: Signer | ExternalWallet): string {
+  return "signMessage" in wallet ? getAddress(wallet.publicKey) : wallet.address;
+}
+
 /** Refuses an operation that would make a request shared with other operations too large. */
 function checkOutputCount({ action }: Operation): void {
   if (action.kind !== "withdraw" || action.outputs.length <= MAX_WITHDRAWAL_OUTPUTS) return;
@@ -70,10 +75,11 @@ function checkOutputCount({ action }: Operation): void {
 /** Signs without any network access. */
 export async function signOperation(
   networkId: string,
-  wallet: Signer,
+  wallet: Signer | ExternalWallet,
   operation: Operation,
 ): Promise<SignedOperation> {
   checkOutputCount(operation);
+  if (!("signMessage" in wallet)) return wallet.signOperation(networkId, operation);
   const signer = { kind: "ed25519", key: wallet.publicKey } as const;
   const statement = buildAuthorization(parseHex("networkId", networkId, 32), signer, operation);
   // The copy keeps the signed contents if the caller reuses its objects.

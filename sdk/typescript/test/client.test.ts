@@ -325,6 +325,24 @@ test("a running client signs a retry with no earlier time than another client", 
   assert.ok(retry.operation.validUntilMs >= first.operation.validUntilMs);
 });
 
+test("a final error of a retry covers another client's signing from a later checkpoint", async () => {
+  const payer = await Wallet.fromSecretKey(generateSecretKey());
+  const options = { transferId: generateTransferId() };
+  const signPayment = (signer: Client) =>
+    signer.signAction(payer, 0, buildTransfer(alice.address, 5n), options);
+  const retry = await signPayment(client);
+  await executeAction(buildTransfer(payer.address, 1n));
+  const otherClient = await Client.connect(devnet);
+  const delayed = await signPayment(otherClient);
+  assert.ok(retry.operation.validUntilMs < delayed.operation.validUntilMs);
+  const refusal = { code: "INSUFFICIENT_BALANCE", retriable: false };
+  await assert.rejects(client.submit(retry), { ...refusal, message: /token 0:0/ });
+
+  await executeAction(buildTransfer(payer.address, 4n));
+  await assert.rejects(otherClient.submit(delayed), refusal);
+  await otherClient.submit(await signPayment(otherClient));
+});
+
 test("an operation for an unknown chain fails at once, but not for good", async () => {
   const strict = await Client.connect({ ...devnet, onRetry: (error) => assert.fail(error) });
   const signed = await strict.signAction(alice, 99, buildTransfer(alice.address, 1n));

@@ -73,6 +73,10 @@ test("a final error needs the chain's signature on its operation, code and nonce
     }));
     await assert.rejects(proxied.submit(unfunded), UNVERIFIED);
   }
+  const narrowing = await connectThroughProxy(context, (upstream) => ({
+    confirmOperation: (request) => upstream.confirmOperation({ ...request, refuseUntilMs: 0n }),
+  }));
+  await assert.rejects(narrowing.submit(unfunded), UNVERIFIED);
 });
 
 test("signed balances cannot be altered, or taken from another request", async (context) => {

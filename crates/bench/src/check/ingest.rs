@@ -100,6 +100,14 @@ impl Ingest {
                 }
                 self.facts.returns.push(Return { receipt, is_in_stream });
             }
+            Event::ExitsStreamed { received_us, header, exits } => {
+                for exit in exits {
+                    let ObservedExit::Matched { transfer, .. } = exit else {
+                        bail!("the streamed exit {exit:?} is of no transfer")
+                    };
+                    self.observe_execution(transfer, Receipt { header, exit }, received_us)?;
+                }
+            }
             Event::Fault(fault) => {
                 if let FaultImpact::Chain(chain) = fault.impact {
                     self.get_chain(chain)?.is_fault_target = true;

@@ -19,7 +19,7 @@ use std::path::Path;
 use anyhow::Context;
 use rayon::prelude::*;
 
-use crate::history::{get_history_file_name, read_history};
+use crate::history::{Event, get_history_file_name, read_history};
 pub use facts::{Facts, Outcome};
 
 /// The most violations of one check that are described. The others are counted.
@@ -171,6 +171,20 @@ pub enum Conclusion {
     Failed = 1,
     #[strum(to_string = "INCONCLUSIVE, because the load generator fell behind")]
     Inconclusive = 2,
+}
+
+/// Returns the facts of a run on one machine that a signal has ended, up to the last epoch that it received.
+pub fn read_interrupted_facts(history_path: &Path) -> anyhow::Result<Facts> {
+    let (mut ingest, mut time_us) = (ingest::Ingest::default(), 0);
+    read_history(history_path, |event| {
+        if let Event::Epoch { received_us, .. } = event {
+            time_us = time_us.max(received_us);
+        }
+        ingest.apply_event(event)
+    })?;
+    ingest.apply_event(Event::LoadEnded { time_us })?;
+    ingest.finish_machine()?;
+    Ok(ingest.finish().facts)
 }
 
 /// Merges and checks the load machines' histories in a run's output directory.

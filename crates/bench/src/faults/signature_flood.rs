@@ -67,6 +67,7 @@ impl Injection<'_> {
                 due_count += count;
                 for _ in 0..count.min(MAX_OPERATIONS_IN_FLIGHT - submitter.count_pending()) {
                     let operation = self.draw_withdrawal()?;
+                    let (signer, signature) = (signer.clone(), signature.clone());
                     submitter
                         .send_operation((), SignedOperation { signer, operation, signature })
                         .await;

@@ -95,6 +95,12 @@ pub enum Event {
         receipt: Receipt,
         is_in_stream: bool,
     },
+    /// After the load, a source's exit stream has shown the exits of transfers that got no answer.
+    ExitsStreamed {
+        received_us: u64,
+        header: HeaderId,
+        exits: Vec<ObservedExit>,
+    },
 }
 
 #[derive(

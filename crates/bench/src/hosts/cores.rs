@@ -88,11 +88,11 @@ pub(crate) fn pin_thread(thread: Option<Pid>, cores: &[usize]) -> rustix::io::Re
     sched_setaffinity(thread, &set)
 }
 
-/// Moves every thread of this process to `cores`. Later threads inherit them.
+/// Moves every thread of a process to `cores`. Later threads inherit them.
 /// A thread that measures the host moves to `node_cores` instead, because the nodes read its measure.
-pub fn pin_process(cores: &[usize], node_cores: &[usize]) -> io::Result<()> {
-    for entry in fs::read_dir("/proc/self/task")? {
-        let entry = entry?;
+pub fn pin_process(process_id: u32, cores: &[usize], node_cores: &[usize]) -> io::Result<()> {
+    // A process that has exited has no threads to move.
+    for entry in fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten().flatten() {
         let name = fs::read_to_string(entry.path().join("comm")).unwrap_or_default();
         let cores = if name.trim_end() == HostMeter::THREAD_NAME { node_cores } else { cores };
         let id = entry.file_name().to_str().and_then(|name| name.parse().ok());

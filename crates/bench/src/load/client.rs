@@ -155,6 +155,13 @@ impl RecordingClient {
         })
     }
 
+    fn select_client(&self, route: Route, chain: ChainId) -> Result<Client, ApiError> {
+        match route {
+            Route::Gateways => Ok(self.get_unrecorded_client(chain).clone()),
+            Route::Replica(index) => self.get_replica_client(chain, index),
+        }
+    }
+
     async fn record_call<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         route: Route,
@@ -163,11 +170,29 @@ impl RecordingClient {
         send: impl FnOnce(Client) -> F,
         build_reply: impl FnOnce(&T) -> Reply,
     ) -> Result<T, ApiError> {
+        self.record_call_on(
+            &self.select_client(route, chain)?,
+            route,
+            chain,
+            request,
+            send,
+            build_reply,
+        )
+        .await
+    }
+
+    async fn record_call_on<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        client: &Client,
+        route: Route,
+        chain: ChainId,
+        request: Request,
+        send: impl FnOnce(Client) -> F,
+        build_reply: impl FnOnce(&T) -> Reply,
+    ) -> Result<T, ApiError> {
         let client = match route {
-            Route::Gateways => {
-                self.observe_retries(self.get_unrecorded_client(chain), chain, request.clone())
-            }
-            Route::Replica(index) => self.get_replica_client(chain, index)?,
+            Route::Gateways => self.observe_retries(client, chain, request.clone()),
+            Route::Replica(_) => client.clone(),
         };
         let call = PendingCall::start(&*self.recorder, route, chain, request);
         let result = send(client).await;
@@ -340,9 +365,28 @@ impl RecordingClient {
             .await;
     }
 
-    /// With `is_final`, the answer goes into `balances.csv` and the check of each token's total.
     pub async fn get_balances(
         &self,
+        route: Route,
+        chain: ChainId,
+        accounts: &[AccountIndex],
+    ) -> Result<Balances, ApiError> {
+        self.read_balances(&self.select_client(route, chain)?, route, chain, accounts, false).await
+    }
+
+    /// The answer goes into `balances.csv` and the check of each token's total.
+    pub(super) async fn get_final_balances(
+        &self,
+        connection: &Client,
+        chain: ChainId,
+        accounts: &[AccountIndex],
+    ) -> Result<Balances, ApiError> {
+        self.read_balances(connection, Route::Gateways, chain, accounts, true).await
+    }
+
+    async fn read_balances(
+        &self,
+        client: &Client,
         route: Route,
         chain: ChainId,
         accounts: &[AccountIndex],
@@ -358,7 +402,7 @@ impl RecordingClient {
             balances: answer.wallets.clone(),
         };
         let request = Request::GetBalances { accounts: accounts.to_vec(), is_final };
-        self.record_call(route, chain, request, send, build_reply).await
+        self.record_call_on(client, route, chain, request, send, build_reply).await
     }
 
     /// The stream's failed attempts are recorded. Its caller records the items.

@@ -5,6 +5,7 @@ mod batch;
 mod client;
 mod final_state;
 mod lane;
+mod latencies;
 mod pending_call;
 mod prober;
 mod replay;

@@ -118,7 +118,7 @@ async fn probe_once(load: Arc<Load>) {
             client.get_claim(Route::Gateways, destination, source, position),
             client.get_claim(draw_replica(), destination, source, position),
             client.get_status(index),
-            client.get_balances(draw_route(), destination, &recipients, false),
+            client.get_balances(draw_route(), destination, &recipients),
             client.get_latest_certificate(draw_route(), destination),
         );
     };

@@ -97,14 +97,18 @@ pub(super) fn sign_operations(
     transfers.iter().zip(keys.zip(nonce_points)).map(
         move |(&(index, wallet), (key, nonce_point))| {
             let (signer, operation) = (WalletKey::Ed25519(key), build_operation(index));
-            let mut signed = SignedOperation { signer, operation, signature: Signature([0; 64]) };
+            let mut signed =
+                SignedOperation { signer, operation, signature: Signature([0; 64]).into() };
+            let check = signed.build_ed25519_check(network).expect("the key is Ed25519");
             let hasher = Sha512::new().chain_update(nonce_point).chain_update(key.0);
-            let hash = hasher.chain_update(signed.build_check(network).get_message()).finalize();
+            let hash = hasher.chain_update(check.get_message()).finalize();
             let secret = KEYS.first + Scalar::from(get_key_offset(wallet));
             let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
             let response = NONCES.first + Scalar::from(index) + challenge * secret;
-            signed.signature.0[..32].copy_from_slice(&nonce_point);
-            signed.signature.0[32..].copy_from_slice(response.as_bytes());
+            let mut signature = Signature([0; 64]);
+            signature.0[..32].copy_from_slice(&nonce_point);
+            signature.0[32..].copy_from_slice(response.as_bytes());
+            signed.signature = signature.into();
             signed
         },
     )
@@ -139,9 +143,9 @@ mod tests {
             guard: None,
         };
         for mut signed in sign_operations(network, &transfers, build_operation) {
-            assert!(signed.build_check(network).is_valid());
+            assert!(signed.verify_signature(network).is_ok());
             signed.operation.valid_until_ms += 1;
-            assert!(!signed.build_check(network).is_valid());
+            assert!(signed.verify_signature(network).is_err());
         }
     }
 }

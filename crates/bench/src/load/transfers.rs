@@ -30,6 +30,7 @@ const ANSWERED: u8 = 1;
 /// The exit is credited, or no credit is expected.
 const RESOLVED: u8 = 2;
 const CREDITED: u8 = 4;
+const FINISHED: u8 = ANSWERED | RESOLVED;
 
 pub struct TransferTable {
     trace: Arc<Trace>,
@@ -40,7 +41,7 @@ pub struct TransferTable {
     valid_until_ms: u64,
     reference_bytes: Option<u8>,
     /// Of the shard's rows, in their order.
-    signatures: Vec<(WalletKey, Signature)>,
+    signatures: Vec<(PublicKey, Signature)>,
     /// By row: an index into `signatures`, or beyond it for another shard's row.
     signature_indexes: Vec<u32>,
     /// By row.
@@ -79,8 +80,7 @@ impl TransferTable {
             recorder.record_event(&Event::Transfers(rows.to_vec()));
         }
         // Another shard's row starts as finished.
-        let build_flags =
-            |row| AtomicU8::new(if shard.has_row(row) { 0 } else { ANSWERED | RESOLVED });
+        let build_flags = |row| AtomicU8::new(if shard.has_row(row) { 0 } else { FINISHED });
         let row_count = trace.transfers.iter().filter(|row| shard.has_row(row)).count();
         let mut table = Self {
             network: genesis.compute_network_id(),
@@ -105,11 +105,11 @@ impl TransferTable {
     }
 
     /// Signing ahead leaves the load generator's cores to the load.
-    fn sign_rows(&self) -> (Vec<(WalletKey, Signature)>, Vec<u32>) {
+    fn sign_rows(&self) -> (Vec<(PublicKey, Signature)>, Vec<u32>) {
         let rows = &self.trace.transfers;
         let own_rows = (0..).zip(rows).filter(|(_, row)| self.shard.has_row(row));
         let own_rows = Vec::from_iter(own_rows.map(|(index, _)| index));
-        let blank = (WalletKey::Ed25519(PublicKey([0; 32])), Signature([0; 64]));
+        let blank = (PublicKey([0; 32]), Signature([0; 64]));
         let mut signatures = Vec::from_par_iter(rayon::iter::repeat_n(blank, own_rows.len()));
         let tasks = signatures.par_chunks_mut(ROWS_PER_SIGNING_TASK);
         tasks.zip(own_rows.par_chunks(ROWS_PER_SIGNING_TASK)).for_each(|(signatures, indexes)| {
@@ -120,7 +120,8 @@ impl TransferTable {
             let build_operation = |index| self.build_operation(index, get_row(index));
             let signed = sign_operations(self.network, &senders, build_operation);
             for (signature, signed) in signatures.iter_mut().zip(signed) {
-                *signature = (signed.signer, signed.signature);
+                let (key, value) = signed.get_ed25519_parts().expect("the key is Ed25519");
+                *signature = (key, *value);
             }
         });
         let mut signature_indexes = vec![u32::MAX; rows.len()];
@@ -284,7 +285,11 @@ impl TransferTable {
         let operation = self.build_operation(index, &transfer);
         let signature_index = self.signature_indexes.get(index as usize);
         match signature_index.and_then(|index| self.signatures.get(*index as usize)) {
-            Some(&(signer, signature)) => SignedOperation { signer, operation, signature },
+            Some(&(key, signature)) => SignedOperation {
+                signer: WalletKey::Ed25519(key),
+                operation,
+                signature: signature.into(),
+            },
             None => self.sign_operation(index, &operation),
         }
     }
@@ -312,7 +317,6 @@ impl TransferTable {
     }
 
     fn set_flags(&self, index: TransferIndex, added: u8) {
-        const FINISHED: u8 = ANSWERED | RESOLVED;
         let previous = self.visit_entry(index, |_, flags| flags.fetch_or(added, Ordering::Relaxed));
         let is_finishing = previous.is_some_and(|flags| {
             flags & FINISHED != FINISHED && (flags | added) & FINISHED == FINISHED
@@ -339,6 +343,10 @@ impl TransferTable {
     pub fn is_credited(&self, index: TransferIndex) -> bool {
         self.visit_entry(index, |_, flags| flags.load(Ordering::Relaxed) & CREDITED != 0)
             == Some(true)
+    }
+
+    pub(super) fn is_row_finished(&self, index: TransferIndex) -> bool {
+        self.flags[index as usize].load(Ordering::Relaxed) & FINISHED == FINISHED
     }
 
     pub(super) async fn wait_until_rows_finish(&self) {
@@ -405,7 +413,7 @@ mod tests {
     fn rows_and_added_transfers_have_valid_signatures() {
         let (table, last_index) = build_table();
         for index in 0..=last_index {
-            assert!(table.build_signed_operation(index).build_check(table.network).is_valid());
+            assert!(table.build_signed_operation(index).verify_signature(table.network).is_ok());
         }
     }
 

@@ -2,6 +2,7 @@
 //! `docs/recovery.md` with the real commands.
 
 mod comparison;
+mod cpu_usage;
 mod disaster;
 mod probe;
 mod replayed_exits;

@@ -9,7 +9,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, ensure};
 use buttonwood_deployment::Deployment;
-use buttonwood_protocol::{ChainId, GroupId, list_replicas};
+use buttonwood_protocol::{ChainId, GroupId, NodeId, list_replicas};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
@@ -165,6 +165,21 @@ impl Site {
         let supervisor = self.spawn_supervisor(MEMBER_HOST, &options, log_directory)?;
         self.supervisors.insert(MEMBER_HOST.to_owned(), supervisor);
         Ok(())
+    }
+
+    /// Returns the process of each node that runs.
+    pub async fn list_processes(&self) -> anyhow::Result<Vec<(NodeId, u32)>> {
+        let mut processes = Vec::new();
+        for host in self.supervisors.keys() {
+            let status =
+                self.run_command(&format!("host status --data-directory disks/{host}")).await?;
+            for entry in status["nodes"].as_array().into_iter().flatten() {
+                let node = entry["node"].as_str().and_then(|name| name.parse().ok());
+                let process = node.zip(entry["pid"].as_u64().map(|id| id as u32));
+                processes.push(process.with_context(|| format!("`host status` printed {entry}"))?);
+            }
+        }
+        Ok(processes)
     }
 
     pub async fn stop_host(&mut self, host: &str) -> anyhow::Result<()> {

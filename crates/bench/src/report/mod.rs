@@ -23,7 +23,7 @@ use crate::check::{Conclusion, Facts, Verdict};
 use crate::faults::UNSYNCED_WRITES_DROPPED;
 use crate::usage::{HostUsage, LOAD_GENERATOR_ROLE, ResourceUsage};
 use faults::{FaultSummary, summarize_faults};
-use latency::{Latency, Percentiles};
+pub(crate) use latency::{Latency, Percentiles};
 use quarters::{Quarter, compute_quarters};
 use reads::Reads;
 use time_table::TimeTable;
@@ -135,6 +135,12 @@ impl LatencySummary {
             by_chain,
         }
     }
+}
+
+/// Of the rows that were due before `end_ms` of the trace's clock.
+pub(crate) fn compute_latency_until(facts: &Facts, end_ms: u64) -> Option<impl Serialize + use<>> {
+    let rows = iterate_latencies(facts).filter(|(row, _)| row.get_scheduled_time_ms() < end_ms);
+    Percentiles::compute(rows.map(|(_, latency)| latency).collect())
 }
 
 fn iterate_latencies(facts: &Facts) -> impl Iterator<Item = (&crate::trace::Transfer, Latency)> {

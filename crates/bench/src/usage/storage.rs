@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 /// Each of them flushes.
-const MAX_CONCURRENT_REPLICAS: usize = 64;
+const MAX_CONCURRENT_REPLICAS: usize = 128;
 /// A replica that is starting, or whose machine is overloaded, is asked again for this long.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -24,16 +24,21 @@ pub struct StoredBytes {
 }
 
 /// Sums what the aggregator and `chains` store, if every replica answers.
-pub async fn sum_stored_bytes(endpoint: &Endpoint, chains: &[ChainId]) -> Option<StoredBytes> {
+pub async fn sum_stored_bytes(
+    endpoint: &Endpoint,
+    chains: &[ChainId],
+    has_object_store: bool,
+) -> Option<StoredBytes> {
     let measure_replica = |replica| async move {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             let measure = async {
                 let local_bytes = measure_stored_bytes(endpoint, replica).await?;
-                Ok((
-                    local_bytes,
-                    get_replica_status(endpoint, replica).await?.cold.totals.byte_count,
-                ))
+                let object_bytes = match has_object_store {
+                    true => get_replica_status(endpoint, replica).await?.cold.totals.byte_count,
+                    false => 0,
+                };
+                Ok((local_bytes, object_bytes))
             };
             match measure.await {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,

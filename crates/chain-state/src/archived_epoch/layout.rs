@@ -147,7 +147,7 @@ pub fn encode_for_archive(
     form: HistoryForm,
 ) -> ArchivableEpoch {
     if witness.version != ProtocolVersion::V1.to_number()
-        || operations.iter().any(|signed| signed.operation.guard.is_some())
+        || operations.iter().any(SignedOperation::has_extended_authorization)
     {
         // A record's layout locates only payments and outputs at fixed offsets.
         let section = encode_items(witness, operations);

@@ -19,7 +19,8 @@ use buttonwood_messages::ApiError;
 use buttonwood_protocol::{
     BatchReceipt, Certificate, ChainId, ClaimBundle, ClaimReceipt, ClaimReturn, EpochTransfers,
     Exit, Hash, LedgerBatch, OperationInclusion, OperationReceipt, Position, ReceiptLog,
-    SignedOperation, TransferKind, Withdrawal, hash_exits, replace_returned_leaves,
+    SignedOperation, TransferKind, Withdrawal, hash_exits, iterate_refund_credits,
+    replace_returned_leaves,
 };
 use buttonwood_storage::StorageError;
 
@@ -80,6 +81,8 @@ pub struct ArchivedEpoch {
     layout: EpochLayout,
     returns: Vec<ClaimReturn>,
     derived_exits: DerivedExits,
+    /// The last credits, which have no rows.
+    refund_credits: Vec<Exit>,
     is_over_quota: bool,
     booked_at_ms: u64,
 }
@@ -137,13 +140,14 @@ impl ArchivedEpoch {
         let bytes = archive.try_read_record(location.layout).map_err(report_read_failure)?;
         let mut remaining = &bytes[..];
         let mut layout = EpochLayout::deserialize(&mut remaining).expect(IS_LAYOUT);
-        let (mut returns, mut derived_exits) = Default::default();
+        let (mut returns, mut derived_exits, mut refund_credits) = Default::default();
         let items: Box<dyn StoredItems + Send> = if layout.is_for_rows() {
             let mut header = ItemsHeader::deserialize(&mut remaining).expect(IS_LAYOUT);
             if !remaining.is_empty() {
                 (returns, derived_exits) =
                     (take(&mut header.extension.returns), decode_value(remaining));
             }
+            refund_credits = iterate_refund_credits(&header.extension.refunds).collect();
             Box::new(RowItems::new(archive, location.record, &header))
         } else {
             let page_offsets = (!remaining.is_empty()).then(|| decode_value(remaining));
@@ -160,6 +164,7 @@ impl ArchivedEpoch {
             layout,
             returns,
             derived_exits,
+            refund_credits,
             is_over_quota,
             booked_at_ms,
         })
@@ -181,7 +186,13 @@ impl ArchivedEpoch {
     }
 
     fn read_credits(&self, indexes: Range<u32>) -> Result<Vec<Exit>, ApiError> {
-        self.items.read_credits(indexes).map_err(report_read_failure)
+        let claim_count = self.layout.credit_count - self.refund_credits.len() as u32;
+        let claims = indexes.start.min(claim_count)..indexes.end.min(claim_count);
+        let mut credits = self.items.read_credits(claims).map_err(report_read_failure)?;
+        let [start, end] =
+            [indexes.start, indexes.end].map(|it| it.saturating_sub(claim_count) as usize);
+        credits.extend_from_slice(&self.refund_credits[start..end]);
+        Ok(credits)
     }
 
     fn hash_claims(&self, indexes: Range<u32>) -> Result<Vec<Hash>, ApiError> {

@@ -16,7 +16,7 @@ use buttonwood_protocol::{
     Certificate, CertifiedEpoch, ChainId, Checkpoint, CheckpointClaims, CheckpointInclusion,
     EpochExtension, EpochInput, EpochRecord, ExecutedEpoch, Hash, Height, LedgerBatch, NoSource,
     PrunedState, RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Witness,
-    assign_positions, encode, hash_checkpoint_leaf, insert_derived_exits,
+    assign_positions, encode, hash_checkpoint_leaf, insert_derived_exits, iterate_refund_credits,
 };
 use buttonwood_storage::decode_value;
 
@@ -292,9 +292,10 @@ impl EpochBlock {
         self.epochs.into_iter().map(move |epoch| {
             let (chain, first_position) = (header.chain, header.get_next_position());
             let sources = epoch.claims.iter().flat_map(|claims| &claims.sources);
-            let credits = Vec::from_iter(sources.flat_map(|claims| {
+            let mut credits = Vec::from_iter(sources.flat_map(|claims| {
                 claims.exits.iter().map(move |exit| exit.to_exit(claims.source.chain, chain))
             }));
+            credits.extend(iterate_refund_credits(&epoch.extension.refunds));
             let withdrawals = LedgerBatch::new(&epoch.operations, epoch.timestamp_ms).withdrawals;
             let withdrawals =
                 insert_derived_exits(&withdrawals, &credits, &epoch.extension.returns);

@@ -28,9 +28,7 @@ impl ChainMachine {
         self.rewind_to(store, parent_height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let input = &mut epoch.record.witness.input;
-            input.retain_claims(|claims| {
-                !abandonment.forged_checkpoints.contains(&claims.checkpoint)
-            });
+            input.retain_claims(|signed| !abandonment.forged_checkpoints.contains(signed));
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }

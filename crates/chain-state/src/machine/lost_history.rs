@@ -149,13 +149,12 @@ impl ChainMachine {
         self.rewind_to(store, replay.rewind.height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let input = &mut epoch.record.witness.input;
-            input.retain_claims(|claims| {
-                claims.checkpoint.checkpoint.sequence <= replay.cut_sequence
-            });
+            input.retain_claims(|signed| signed.checkpoint.sequence <= replay.cut_sequence);
             input.registry_version = replay.registry_version;
             input.extension.outflow_limits = rules.outflow_limits.clone().into_iter().collect();
             input.extension.new_authority =
                 rules.find_new_authority(self.get_header().registry_version);
+            epoch.record.operations.retain(|signed| rules.check_sweep(&signed.operation).is_ok());
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }

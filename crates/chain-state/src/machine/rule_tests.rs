@@ -56,6 +56,7 @@ fn apply_rows(
 fn build_extension(new_authority: Option<u32>) -> EpochExtension {
     EpochExtension {
         returns: Vec::new(),
+        refunds: Vec::new(),
         outflow_limits: vec![(TOKEN, LIMIT)],
         new_authority: new_authority.map(get_wallet),
     }
@@ -111,6 +112,7 @@ async fn a_replay_drops_what_the_rules_of_the_loss_refuse() {
     apply_rows(&mut chain, EpochExtension::default(), actions, false);
     let registry_version = RegistryVersion(3);
     let rules = ChainRules {
+        successor: None,
         outflow_limits: [(TOKEN, LIMIT)].into(),
         authority_replacement: Some((RegistryVersion(2), get_wallet(2))),
     };

@@ -7,11 +7,13 @@ use std::collections::VecDeque;
 
 use buttonwood_protocol::{
     Action, Address, CheckpointClaims, Hash, LedgerBatch, SignedOperation, Withdrawal,
-    compute_addresses, hash_single_withdrawals,
+    hash_single_withdrawals,
 };
 
 use super::extension::ExtensionDecoder;
-use super::schema::{Escape, EscapedAction, ItemRows, ItemTables, OperationRow};
+use super::schema::{
+    Escape, EscapedAction, ItemRows, ItemTables, OperationRow, SignerFields, compute_senders,
+};
 use super::table::unpack_value;
 use super::{RowError, require};
 use crate::operation_summary::OperationSummary;
@@ -58,8 +60,10 @@ impl OperationPass<'_> {
         index: u32,
         row: &OperationRow,
     ) -> Result<SignedOperation, RowError> {
+        require(!row.escape.is_empty(), "an escaped key has no escape")?;
         let ItemRows { tables, section, .. } = self.rows;
-        let escape = Escape::unpack_from(&section[tables.escapes.locate_rows(row.escape.clone())])?;
+        let escape =
+            Escape::unpack_from(&section[tables.escapes.locate_rows(row.escape.clone())], row)?;
         let action = match escape.action {
             EscapedAction::Outputs(exit_rows) => {
                 exit_rows.iter().try_for_each(|exit_row| self.add_output(index, *exit_row))?;
@@ -72,7 +76,9 @@ impl OperationPass<'_> {
             }
             EscapedAction::Verbatim(action) => action,
         };
-        Ok(row.to_operation(tables.chain, action, escape.guard))
+        let signed = row.to_operation(tables.chain, action, (escape.authorization, escape.guard));
+        require(SignerFields::new(&signed) == row.signer, "an escaped key does not match its row")?;
+        Ok(signed)
     }
 
     fn check_exit_order(&self) -> Result<(), RowError> {
@@ -87,7 +93,7 @@ impl OperationPass<'_> {
         let singles = self.single_withdrawals.iter().map(|&(operation_row, exit_row)| {
             let row = tables.operations.get_row(section, operation_row);
             let output = self.withdrawals[exit_row as usize].to_output(tables.timestamp_ms);
-            (row.get_signer(), row.transfer_id, output)
+            (row.signer.key, row.transfer_id, output)
         });
         let single_hashes = hash_single_withdrawals(tables.chain, singles);
         if self.escaped_hashes.is_empty() {
@@ -107,7 +113,7 @@ impl ItemRows<'_> {
     pub(super) fn decode_items(&self) -> Result<DecodedItems, RowError> {
         let Self { tables: ItemTables { operations, order, extensions, .. }, section, .. } = self;
         self.check_operation_rows()?;
-        let senders = compute_addresses(operations.iterate_rows(section).map(|it| it.get_signer()));
+        let senders = compute_senders(operations.iterate_rows(section));
         let extensions = &section[extensions.locate_rows(0..extensions.get_row_count())];
         let mut extensions = ExtensionDecoder::new(extensions);
         let (withdrawals, owners) = self.decode_withdrawals(&senders, &mut extensions)?;
@@ -126,7 +132,7 @@ impl ItemRows<'_> {
         for (index, order_row) in order.iterate_rows(section).enumerate() {
             let row = operations.get_row(section, order_row.0);
             let key = (senders[order_row.0 as usize], row.transfer_id);
-            if row.escape.is_empty() {
+            if row.escape.is_empty() && !row.has_escaped_key() {
                 let exit_row = order_row.0.saturating_add(row.exit_distance);
                 pass.add_output(order_row.0, exit_row)?;
                 pass.single_withdrawals.push((order_row.0, exit_row));
@@ -148,7 +154,7 @@ impl ItemRows<'_> {
         let authorizations = order.iterate_rows(section).map(|order_row| {
             let row = operations.get_row(section, order_row.0);
             let guarded = guarded_signatures.pop_front_if(|(index, _)| *index == order_row.0);
-            (row.valid_until_ms, guarded.map_or(row.signature, |(_, signature)| signature))
+            (row.valid_until_ms, guarded.map_or(row.signer.signature, |(_, signature)| signature))
         });
         let batch = LedgerBatch::from_sorted_withdrawals(
             token_operations,

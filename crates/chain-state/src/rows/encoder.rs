@@ -5,12 +5,13 @@ use std::ops::Range;
 
 use buttonwood_protocol::{
     Action, ChainId, CheckpointClaims, ClaimMode, EpochExtension, Output, PaymentFlags,
-    RegistryVersion, SignedOperation, WalletKey, Witness,
+    RegistryVersion, SignedOperation, Witness,
 };
 
 use super::extension::{Extension, append_extensions};
 use super::schema::{
-    CreditRow, Escape, EscapedAction, ExitRow, ItemsHeader, OperationRow, OrderRow, SourceRow,
+    CreditRow, Escape, EscapedAction, ExitRow, ItemsHeader, OperationRow, OrderRow, SignerFields,
+    SourceRow,
 };
 use super::table::{TableEncoder, append_header, pack_value};
 
@@ -74,9 +75,12 @@ impl<'a> RowAssignment<'a> {
         let mut escapes = Vec::new();
         let references = (0..).zip(&self.operation_indexes).map(|(row, &index)| {
             let exit_rows = &self.exit_rows[self.first_outputs[index as usize] as usize..];
-            let operation = &operations[index as usize].operation;
+            let signed @ SignedOperation { signer, operation, signature } =
+                &operations[index as usize];
             let action = match &operation.action {
-                Action::Withdraw { outputs } if outputs.len() == 1 && operation.guard.is_none() => {
+                Action::Withdraw { outputs }
+                    if outputs.len() == 1 && !signed.has_extended_authorization() =>
+                {
                     return (exit_rows[0] - row, 0..0);
                 }
                 Action::Withdraw { outputs } => {
@@ -85,7 +89,9 @@ impl<'a> RowAssignment<'a> {
                 action => EscapedAction::Verbatim(action.clone()),
             };
             let start = escapes.len() as u32;
-            Escape { action, guard: operation.guard.as_deref().copied() }.pack_into(&mut escapes);
+            let authorization = (!signer.is_ed25519()).then(|| (signer.clone(), signature.clone()));
+            Escape { authorization, action, guard: operation.guard.as_deref().copied() }
+                .pack_into(&mut escapes);
             (0, start..escapes.len() as u32)
         });
         (references.collect(), escapes)
@@ -100,15 +106,13 @@ impl<'a> RowAssignment<'a> {
         let (references, escapes) = self.encode_actions(operations);
         tables.add_table(self.operation_indexes.iter().zip(&references).map(
             |(index, (exit_distance, escape))| {
-                let SignedOperation { signer, operation, signature } = &operations[*index as usize];
-                let WalletKey::Ed25519(key) = *signer;
+                let signed @ SignedOperation { operation, .. } = &operations[*index as usize];
                 OperationRow {
                     valid_until_ms: operation.valid_until_ms,
                     exit_distance: *exit_distance,
                     escape: escape.clone(),
-                    key,
+                    signer: SignerFields::new(signed),
                     transfer_id: operation.transfer_id,
-                    signature: *signature,
                 }
             },
         ));

@@ -3,13 +3,13 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use buttonwood_protocol::{
-    Action, Exit, Output, PaymentFlags, SignedOperation, Terms, Withdrawal, compute_addresses,
-};
+use buttonwood_protocol::{Action, Exit, Output, PaymentFlags, SignedOperation, Terms, Withdrawal};
 use buttonwood_storage::StorageError;
 
 use super::extension::{DecodedFields, Extension, decode_extension};
-use super::schema::{Escape, EscapedAction, ExitRow, ItemRows, ItemTables, OperationRow};
+use super::schema::{
+    Escape, EscapedAction, ExitRow, ItemRows, ItemTables, OperationRow, compute_senders,
+};
 use super::table::{Row, Table};
 
 /// Scattered rows are read as one range if that has at most this many rows for each of them.
@@ -96,7 +96,7 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
             indexes.zip(&exits).map(|(index, it)| index.wrapping_sub(it.operation_distance));
         let outputs = self.read_outputs(&exits);
         let operations = self.read_rows(&self.tables.operations, owners)?;
-        let senders = compute_addresses(operations.iter().map(OperationRow::get_signer));
+        let senders = compute_senders(operations.iter().cloned());
         let parts = outputs?.zip(senders).zip(&operations);
         Ok(Vec::from_iter(parts.map(|((output, sender), operation)| {
             output.to_withdrawal(sender, operation.transfer_id, self.tables.timestamp_ms)
@@ -125,12 +125,13 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         collect_reads(order.iter().zip(rows).map(|(index, row)| {
             let escape = if row.escape.is_empty() {
                 Escape {
+                    authorization: None,
                     action: EscapedAction::Outputs(vec![index.0 + row.exit_distance]),
                     guard: None,
                 }
             } else {
                 let range = self.tables.escapes.locate_rows(row.escape.clone());
-                Escape::unpack_from(&self.source.read_range(range)?)
+                Escape::unpack_from(&self.source.read_range(range)?, &row)
                     .expect("the decoder accepted the escape")
             };
             Ok((row, escape))
@@ -157,15 +158,17 @@ impl<S: ByteSource + ?Sized> RowReader<'_, S> {
         }
         let exits = self.read_rows(&self.tables.exits, exit_rows.into_iter())?;
         let mut outputs = self.read_outputs(&exits)?;
-        Ok(Vec::from_iter(actions.into_iter().map(|(row, Escape { action, guard })| {
-            let action = match action {
-                EscapedAction::Outputs(rows) => {
-                    Action::Withdraw { outputs: outputs.by_ref().take(rows.len()).collect() }
-                }
-                EscapedAction::Verbatim(action) => action,
-            };
-            row.to_operation(self.tables.chain, action, guard)
-        })))
+        Ok(Vec::from_iter(actions.into_iter().map(
+            |(row, Escape { authorization, action, guard })| {
+                let action = match action {
+                    EscapedAction::Outputs(rows) => {
+                        Action::Withdraw { outputs: outputs.by_ref().take(rows.len()).collect() }
+                    }
+                    EscapedAction::Verbatim(action) => action,
+                };
+                row.to_operation(self.tables.chain, action, (authorization, guard))
+            },
+        )))
     }
 }
 

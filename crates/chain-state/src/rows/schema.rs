@@ -6,13 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, ClaimedExit, EpochExtension, Operation, Output, OutputTerms,
     Payment, PaymentFlags, PaymentTerms, Position, PublicKey, RecordGuard, RegistryVersion,
-    Signature, SignedOperation, TokenId, TransferId, WalletKey, decode,
+    Signature, SignedOperation, TokenId, TransferId, WalletKey, WalletSignature, compute_addresses,
+    decode, encode,
 };
 
 use super::extension::{DecodedFields, Extension};
-use super::table::{Row, Table, TableDirectory, TableShape, pack_value, split_header};
+use super::table::{Row, Table, TableDirectory, TableShape, split_header};
 use super::{RowError, require};
-use crate::zero_runs::unpack_zero_runs;
+use crate::zero_runs::{pack_zero_runs, unpack_zero_runs};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct ItemsHeader {
@@ -27,7 +28,7 @@ pub struct ItemTables {
     pub(super) chain: ChainId,
     pub(super) timestamp_ms: u64,
     /// In order of their first exit. Those without an exit follow, in execution order.
-    pub(super) operations: Table<OperationRow, 4>,
+    pub(super) operations: Table<OperationRow, 5>,
     /// In execution order.
     pub(super) order: Table<OrderRow, 1>,
     /// In order of position, without the exits that the epoch derives for its returns.
@@ -81,8 +82,10 @@ impl<'a> ItemRows<'a> {
     }
 }
 
-/// Of any operation but a withdrawal with one output and no guard.
+/// Of any operation but an Ed25519 wallet's withdrawal with one output and no guard.
 pub struct Escape {
+    /// Present exactly if the row has an escaped key.
+    pub authorization: Option<(WalletKey, WalletSignature)>,
     pub action: EscapedAction,
     /// Its bytes follow those of the action, without a tag.
     pub guard: Option<RecordGuard>,
@@ -90,18 +93,23 @@ pub struct Escape {
 
 impl Escape {
     pub fn pack_into(&self, table: &mut Vec<u8>) {
-        match &self.guard {
-            None => pack_value(&self.action, table),
-            Some(guard) => pack_value(&(&self.action, guard), table),
-        }
+        let mut bytes = self.authorization.as_ref().map(encode).unwrap_or_default();
+        self.action.serialize(&mut bytes).expect("a vector takes any bytes");
+        bytes.extend(self.guard.iter().flat_map(encode));
+        pack_zero_runs(&bytes, table);
     }
 
-    pub fn unpack_from(packed: &[u8]) -> Result<Self, RowError> {
+    pub fn unpack_from(packed: &[u8], row: &OperationRow) -> Result<Self, RowError> {
         let escape = unpack_zero_runs(packed).and_then(|bytes| {
-            let mut remaining = &bytes[..];
+            let (mut remaining, mut authorization) = (&bytes[..], None);
+            if row.has_escaped_key() {
+                let key = WalletKey::deserialize(&mut remaining).ok()?;
+                let signature = WalletSignature::read_from(&mut remaining, &key).ok()?;
+                authorization = Some((key, signature));
+            }
             let action = EscapedAction::deserialize(&mut remaining).ok()?;
             let guard = (!remaining.is_empty()).then(|| decode(remaining)).transpose().ok()?;
-            Some(Self { action, guard })
+            Some(Self { authorization, action, guard })
         });
         escape.ok_or(RowError::Malformed("an escape does not decode"))
     }
@@ -130,56 +138,113 @@ pub struct OperationRow {
     pub valid_until_ms: u64,
     /// Without an escape, the index of its exit row less that of this row.
     pub exit_distance: u32,
-    /// In the table of escapes. It is empty for a withdrawal with one output and no guard.
+    /// In the table of escapes. It is empty for an operation without an [`Escape`].
     pub escape: Range<u32>,
-    pub key: PublicKey,
+    pub signer: SignerFields,
     pub transfer_id: TransferId,
+}
+
+/// An Ed25519 key and its signature. For an escaped key, its address and the committed signature.
+#[derive(Clone, Copy, PartialEq)]
+pub struct SignerFields {
+    /// 1 for an escaped key, and otherwise 0.
+    pub form: u8,
+    pub key: PublicKey,
     pub signature: Signature,
 }
 
-impl OperationRow {
-    pub fn get_signer(&self) -> WalletKey {
-        WalletKey::Ed25519(self.key)
+impl SignerFields {
+    #[inline(always)]
+    pub fn new(signed: &SignedOperation) -> Self {
+        match signed.get_ed25519_parts() {
+            Some((key, signature)) => Self { form: 0, key, signature: *signature },
+            None => Self::from_escaped_key(signed),
+        }
     }
 
+    #[cold]
+    fn from_escaped_key(signed: &SignedOperation) -> Self {
+        let (Address(address), mut key) = (signed.compute_sender(), PublicKey([0; _]));
+        key.0[..address.len()].copy_from_slice(&address);
+        Self { form: 1, key, signature: signed.compute_committed_signature() }
+    }
+}
+
+/// Returns the sender of each of `rows`, in a batch.
+#[inline]
+pub fn compute_senders(rows: impl Iterator<Item = OperationRow>) -> Vec<Address> {
+    let mut stored_senders = Vec::new();
+    let mut senders = compute_addresses(rows.enumerate().map(|(index, row)| {
+        if row.has_escaped_key() {
+            stored_senders.push((index, Address(read_field(&row.signer.key.0, 0))));
+        }
+        row.signer.key
+    }));
+    stored_senders.into_iter().for_each(|(index, sender)| senders[index] = sender);
+    senders
+}
+
+impl OperationRow {
+    #[inline(always)]
+    pub fn has_escaped_key(&self) -> bool {
+        self.signer.form != 0
+    }
+
+    /// `authorization` and `guard` are those of the row's escape.
     pub fn to_operation(
         &self,
         chain: ChainId,
         action: Action,
-        guard: Option<RecordGuard>,
+        (authorization, guard): (Option<(WalletKey, WalletSignature)>, Option<RecordGuard>),
     ) -> SignedOperation {
-        let Self { transfer_id, valid_until_ms, signature, .. } = *self;
+        let Self {
+            transfer_id, valid_until_ms, signer: SignerFields { key, signature, .. }, ..
+        } = *self;
         let operation =
             Operation { chain, transfer_id, valid_until_ms, guard: guard.map(Box::new), action };
-        SignedOperation { signer: self.get_signer(), operation, signature }
+        let (signer, signature) =
+            authorization.unwrap_or((WalletKey::Ed25519(key), signature.into()));
+        SignedOperation { signer, operation, signature }
     }
 }
 
-impl Row<4> for OperationRow {
+impl Row<5> for OperationRow {
     const FIELD_BYTES: usize = 112;
 
     #[inline(always)]
-    fn get_numbers(&self) -> [u128; 4] {
-        let Range { start, end } = self.escape;
-        [self.valid_until_ms.into(), self.exit_distance.into(), start.into(), (end - start).into()]
+    fn get_numbers(&self) -> [u128; 5] {
+        let Self { valid_until_ms, exit_distance, escape: Range { start, end }, .. } = *self;
+        [
+            valid_until_ms.into(),
+            exit_distance.into(),
+            start.into(),
+            (end - start).into(),
+            self.signer.form.into(),
+        ]
     }
 
     #[inline(always)]
     fn write_fields(&self, fields: &mut [u8]) {
-        fields[..32].copy_from_slice(&self.key.0);
+        fields[..32].copy_from_slice(&self.signer.key.0);
         fields[32..48].copy_from_slice(&self.transfer_id.0);
-        fields[48..].copy_from_slice(&self.signature.0);
+        fields[48..].copy_from_slice(&self.signer.signature.0);
     }
 
     #[inline(always)]
-    fn from_parts([valid_until_ms, distance, start, length]: [u128; 4], fields: &[u8]) -> Self {
+    fn from_parts(
+        [valid_until_ms, distance, start, length, form]: [u128; 5],
+        fields: &[u8],
+    ) -> Self {
         Self {
             valid_until_ms: valid_until_ms as u64,
             exit_distance: distance as u32,
             escape: start as u32..(start as u32).saturating_add(length as u32),
-            key: PublicKey(read_field(fields, 0)),
+            signer: SignerFields {
+                form: form as u8,
+                key: PublicKey(read_field(fields, 0)),
+                signature: Signature(read_field(fields, 48)),
+            },
             transfer_id: TransferId(read_field(fields, 32)),
-            signature: Signature(read_field(fields, 48)),
         }
     }
 }

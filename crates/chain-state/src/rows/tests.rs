@@ -19,7 +19,10 @@ use super::*;
 use crate::tables::{
     BALANCES, BLOCKS, CERTIFICATES, ENTRY_INDEX_PREFIX, EPOCHS, RECORDS, RETURNED_CLAIMS,
 };
-use crate::testing::{FIRST_RETURNING_SEED, FIRST_UPGRADED_SEED, TestChain, build_row_command};
+use crate::testing::{
+    FIRST_EXTENDED_KEY_SEED, FIRST_RETURNING_SEED, FIRST_UPGRADED_SEED, TestChain,
+    build_row_command,
+};
 use crate::{
     ChainMachine, Command, EntryReader, Epoch, EpochReader, EpochSource, ItemReader, ProvenKind,
     SealedEpoch,
@@ -224,6 +227,23 @@ fn both_entry_forms_keep_references_records_and_guards_in_blocks_and_in_the_arch
 }
 
 #[test]
+fn every_stored_form_keeps_the_keys_and_signatures_of_every_scheme() {
+    let pair = compare_entry_forms(FIRST_EXTENDED_KEY_SEED);
+    let mut stored_forms = BTreeSet::new();
+    for height in pair.old.certificates.iter().map(|certificate| certificate.header.height) {
+        let source = locate_epoch(&pair.rows, height);
+        let is_archived = matches!(source, EpochSource::Archived(_));
+        let operations =
+            source.read_records().unwrap().into_iter().flat_map(|it| it.record.operations);
+        for signed in operations.filter(|signed| !signed.signer.is_ed25519()) {
+            assert_eq!(signed.verify_signature(pair.rows.network.registry.get_network()), Ok(()));
+            stored_forms.insert((is_archived, signed.signer.to_string()));
+        }
+    }
+    assert_eq!(stored_forms.len(), 2 * 3);
+}
+
+#[test]
 fn every_stored_form_derives_the_exits_of_returns_and_keeps_deadlines() {
     let pair = compare_entry_forms(FIRST_RETURNING_SEED);
     assert!(!BLOCKS.list_after(&pair.rows.store, None, 1).is_empty());
@@ -253,6 +273,11 @@ fn every_stored_form_derives_the_exits_of_returns_and_keeps_deadlines() {
 #[test]
 fn rewinding_restores_records_and_replaying_sets_them_again() {
     check_rewinding(FIRST_UPGRADED_SEED);
+}
+
+#[test]
+fn rewinding_and_replaying_keep_the_senders_of_every_scheme() {
+    check_rewinding(FIRST_EXTENDED_KEY_SEED);
 }
 
 #[test]
@@ -412,7 +437,7 @@ fn the_bytes_of_entries_and_of_what_they_archive_are_frozen() {
         commands == GOLDEN_COMMANDS,
         "the encoder writes other bytes, for {prefixes:?}:\n{commands}"
     );
-    assert_eq!(prefixes, ["d0c9e1a127221d7b", "494f003e664a2878"]);
+    assert_eq!(prefixes, ["d0c9e1a127221d7b", "a09b81c35bb3ed60"]);
 }
 
 /// Returns the result of applying the second epoch, after `modify` has changed it.
@@ -486,7 +511,7 @@ fn rows_whose_exits_are_not_their_operations_outputs_in_order_are_refused() {
     assert_eq!(decode_with_exits(&|exits| _ = exits.pop()), foreign);
     let unowned = Some(RowError::Malformed("an exit row is no output"));
     assert_eq!(decode_with_exits(&|exits| exits.push(exits[0])), unowned);
-    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 1 << 5, 0, 0], &[0; 20]);
+    let flagged = ExitRow::from_parts([0, 1, 0, 0, 1, 1 << 6, 0, 0], &[0; 20]);
     assert_eq!(
         decode_with_exits(&|it| it[0] = flagged),
         Some(RowError::Unsupported("payment flag"))

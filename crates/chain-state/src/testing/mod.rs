@@ -16,7 +16,9 @@ use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Key, Store, Value};
 use bytes::Bytes;
 
-pub use self::random_epochs::{FIRST_RETURNING_SEED, FIRST_UPGRADED_SEED, build_row_command};
+pub use self::random_epochs::{
+    FIRST_EXTENDED_KEY_SEED, FIRST_RETURNING_SEED, FIRST_UPGRADED_SEED, build_row_command,
+};
 use super::history::HistoryForm;
 use super::machine::rewind::ReplayableEpoch;
 use super::tables::{MAP_NODES, decode_value};

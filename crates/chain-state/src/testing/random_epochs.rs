@@ -3,7 +3,7 @@
 use buttonwood_merkle::hash_parts;
 use buttonwood_messages::ErrorCode;
 use buttonwood_protocol::limits::MAX_REFERENCE_BYTES;
-use buttonwood_protocol::testing::{TOKEN, build_withdrawal, derive_key};
+use buttonwood_protocol::testing::{Scheme, TOKEN, TestWallet, build_withdrawal, derive_key};
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, ClaimBundle, ClaimMode, ClaimReturn, EpochInput, Height,
     Operation, Output, OutputTerms, RecordChange, RecordGuard, RecordKey, RecordRunId, Reference,
@@ -21,6 +21,8 @@ const WALLET_COUNT: u128 = 9;
 pub const FIRST_UPGRADED_SEED: u64 = 1 << 16;
 /// This and every higher seed also draws returnable exits, returns and wallet rules.
 pub const FIRST_RETURNING_SEED: u64 = 1 << 17;
+/// This and every higher seed also draws a wallet of each scheme but Ed25519.
+pub const FIRST_EXTENDED_KEY_SEED: u64 = 1 << 20;
 /// Each chain issues it in full with its first epoch here.
 const WIDE_TOKEN_INDEX: u32 = u32::MAX;
 const CREATE_WIDE_TOKEN: TokenOperation = TokenOperation::Create {
@@ -37,11 +39,22 @@ struct Generator {
     is_plain: bool,
 }
 
+fn derive_signer(index: u128) -> TestWallet {
+    let scheme = Scheme::ALL[index.saturating_sub(WALLET_COUNT - 1) as usize];
+    TestWallet::new(scheme, derive_key("wallet", index as _))
+}
+
 fn derive_wallet(index: u128) -> Address {
-    derive_key("wallet", index as _).get_public_key().into()
+    derive_signer(index).key.compute_address()
 }
 
 impl Generator {
+    fn draw_wallet_index(&mut self) -> u128 {
+        let extended_count =
+            if self.seed >= FIRST_EXTENDED_KEY_SEED { Scheme::ALL.len() - 1 } else { 0 };
+        self.draw_below(WALLET_COUNT + extended_count as u128)
+    }
+
     fn draw_below(&mut self, end: u128) -> u128 {
         self.draw_count += 1;
         let hash = hash_parts(&[&self.seed.to_le_bytes(), &self.draw_count.to_le_bytes()]);
@@ -55,7 +68,7 @@ impl Generator {
         };
         Output {
             destination,
-            recipient: derive_wallet(self.draw_below(WALLET_COUNT)),
+            recipient: derive_wallet(self.draw_wallet_index()),
             token,
             amount: Amount(1 + self.draw_below(1 << bit_count)),
             claim_mode: [ClaimMode::Automatic, ClaimMode::Manual][self.draw_below(2) as usize],
@@ -129,9 +142,8 @@ impl TestChain {
     fn draw_operations(&self, generator: &mut Generator, count: usize) -> Vec<SignedOperation> {
         let create = Action::Issue { recipient: derive_wallet(0), operation: CREATE_WIDE_TOKEN };
         let first_action = (self.machine.get_header().height.0 == 0).then_some((0, create));
-        let mut draw_action = || {
-            (generator.draw_below(2) * generator.draw_below(WALLET_COUNT), generator.draw_action())
-        };
+        let mut draw_action =
+            || (generator.draw_below(2) * generator.draw_wallet_index(), generator.draw_action());
         let actions =
             Vec::from_iter(first_action.into_iter().chain((0..count).map(|_| draw_action())));
         let key = RecordKey([(generator.seed % 3) as u8; 16]);
@@ -161,14 +173,14 @@ impl TestChain {
                 false => u64::MAX,
             };
             let transfer_id = generator.draw_transfer_id();
-            Operation {
+            let operation = Operation {
                 chain: ChainId(0),
                 transfer_id,
                 valid_until_ms,
                 action,
                 guard: guard.map(Box::new),
-            }
-            .sign(self.network.registry.get_network(), &derive_key("wallet", signer as _))
+            };
+            derive_signer(signer).sign_operation(self.network.registry.get_network(), operation)
         }))
     }
 

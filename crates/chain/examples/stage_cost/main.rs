@@ -22,7 +22,7 @@ use buttonwood_runtime::Host;
 use buttonwood_storage::{DataDirectory, DirectoryIdentity, Store};
 use tempfile::TempDir;
 
-use self::workload::{CHAIN_COUNT, TICK_MS, Workload, build_token};
+use self::workload::{CHAIN_COUNT, TICK_MS, Workload, build_token, sign_withdrawals};
 
 /// As in a busy replica.
 #[global_allocator]
@@ -30,6 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A busy replica flushes after about this many bytes.
 const FLUSH_BYTES: usize = 128 << 20;
+const CREDITS_PER_SECOND: u64 = 240_000;
+const WITHDRAWALS_PER_SECOND: u64 = 162_000;
 const TICKS_PER_EPOCH: u64 = 2;
 const CHUNK_OPERATIONS: usize = 1_000;
 const CHUNK_BUNDLES: usize = 100;
@@ -162,11 +164,14 @@ fn main() {
     let quota = Quota { exits_per_second: 1_000_000, burst_seconds: 4 };
     network.genesis.chains.iter_mut().for_each(|chain| chain.quota = quota);
     network.registry = Registry::from_genesis(&network.genesis).unwrap();
-    let mut workload = Workload::new(&network, (wallet_count, token_count), arguments.len() > 4);
+    let mut workload = Workload::new((wallet_count, token_count), arguments.len() > 4);
+    workload.set_sources(network.states.iter().map(|state| state.get_header().clone()));
     let mut allocations = workload.list_allocations();
     let signed_tick_count = if is_source { tick_count } else { 0 };
-    let mut withdrawals =
-        workload.sign_withdrawals(&network, signed_tick_count, &mut allocations).into_iter();
+    let (load, valid_until_ms) =
+        ((signed_tick_count, WITHDRAWALS_PER_SECOND), network.genesis.time_ms + 600_000);
+    let withdrawals = workload.draw_withdrawals(load, valid_until_ms, &mut allocations);
+    let mut withdrawals = sign_withdrawals(network.registry.get_network(), withdrawals).into_iter();
     let genesis = ChainGenesis { allocations, ..network.chain_geneses[0].clone() };
     let paths = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut leader, follower] =
@@ -184,7 +189,13 @@ fn main() {
         let Benchmark { network, runner, leader, times, .. } = &mut benchmark;
         let (mut bundles, mut operations) = match withdrawals.next() {
             Some(operations) => (Vec::new().into_iter(), operations.into_iter()),
-            None => (workload.certify_bundles(network, tick).into_iter(), Vec::new().into_iter()),
+            None => {
+                let epochs = workload.seal_epochs(tick, CREDITS_PER_SECOND);
+                let headers = Vec::from_iter(epochs.iter().map(|epoch| &epoch.header));
+                let bundles =
+                    workload.build_bundles(tick, &epochs, network.certify_headers(&headers));
+                (bundles.into_iter(), Vec::new().into_iter())
+            }
         };
         while bundles.len() + operations.len() > 0 {
             let bundles = bundles.by_ref().take(CHUNK_BUNDLES).collect();

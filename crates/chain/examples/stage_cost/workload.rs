@@ -1,14 +1,15 @@
-//! The traffic of the two busiest chains at the peak of the scenario `growth`.
+//! The traffic of the two busiest chains at the peak of the scenario `growth`. The example `busy_destination`
+//! of `buttonwood-bench` uses it too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use buttonwood_merkle::log::MerkleLog;
-use buttonwood_protocol::testing::{TestNetwork, derive_key};
+use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Address, Allocation, Amount, ChainId, ClaimBundle, ClaimMode, ClaimedExit, EpochHeader,
-    Exit, Height, Operation, Output, OutputTerms, Position, SignedOperation, TokenId, TransferId,
-    hash_exits,
+    Action, Address, Allocation, Amount, ChainId, CheckpointInclusion, ClaimBundle, ClaimMode,
+    ClaimedExit, EpochHeader, Exit, Height, NetworkId, Operation, Output, OutputTerms, Position,
+    SignedOperation, TokenId, TransferId, WalletKey, hash_exits,
 };
 use buttonwood_runtime::map_computations;
 use rand::rngs::StdRng;
@@ -17,13 +18,21 @@ use rand::{RngExt, SeedableRng};
 pub const CHAIN_COUNT: u32 = 4_000;
 /// The time between two checkpoints.
 pub const TICK_MS: u64 = 25;
-const CREDITS_PER_SECOND: f64 = 240_000.0;
-const WITHDRAWALS_PER_SECOND: u64 = 162_000;
 /// Chain 1 sends this share of the credits, in an epoch every second tick.
 const LARGEST_SOURCE_SHARE: f64 = 0.27;
 /// Each other source seals an epoch in one of this many ticks.
 const TICKS_PER_SOURCE_EPOCH: u32 = 10;
 const MAX_CLAIM_DELAY_MS: u64 = 5_000;
+
+/// A source's epoch. `exits` are those to chain 0, which are the first leaves of `log`.
+pub struct SourceEpoch {
+    pub header: EpochHeader,
+    exits: Vec<Exit>,
+    log: MerkleLog,
+}
+
+/// Each with the index of its wallet.
+pub type UnsignedWithdrawals = Vec<(u32, Operation)>;
 
 pub struct Workload {
     random: StdRng,
@@ -45,17 +54,31 @@ fn build_address(wallet: u32) -> Address {
     Address(StdRng::seed_from_u64(wallet.into()).random())
 }
 
+pub fn sign_withdrawals(
+    network: NetworkId,
+    ticks: Vec<UnsignedWithdrawals>,
+) -> Vec<Vec<SignedOperation>> {
+    let sign = |(wallet, operation): (u32, Operation)| {
+        operation.sign(network, &derive_key("wallet", wallet))
+    };
+    map_computations(Duration::MAX, ticks, |operations| operations.into_iter().map(sign).collect())
+}
+
 impl Workload {
-    pub fn new(network: &TestNetwork, counts: (u32, u32), is_uniform: bool) -> Self {
-        let sources = network.states.iter().map(|state| (state.get_header().clone(), Position(0)));
+    pub fn new(counts: (u32, u32), is_uniform: bool) -> Self {
         Self {
             random: StdRng::seed_from_u64(1),
             wallet_count: counts.0,
             token_count: counts.1,
             is_uniform,
-            sources: sources.collect(),
+            sources: Vec::new(),
             manual_claims: BTreeMap::new(),
         }
+    }
+
+    /// Takes the first header of each chain.
+    pub fn set_sources(&mut self, headers: impl Iterator<Item = EpochHeader>) {
+        self.sources = headers.map(|header| (header, Position(0))).collect();
     }
 
     /// Follows Zipf's law.
@@ -93,12 +116,12 @@ impl Workload {
     }
 
     /// Returns the withdrawals of each tick, and adds what they need to `allocations`.
-    pub fn sign_withdrawals(
+    pub fn draw_withdrawals(
         &mut self,
-        network: &TestNetwork,
-        tick_count: u64,
+        (tick_count, withdrawals_per_second): (u64, u64),
+        valid_until_ms: u64,
         allocations: &mut Vec<Allocation>,
-    ) -> Vec<Vec<SignedOperation>> {
+    ) -> Vec<UnsignedWithdrawals> {
         let mut draw_operation = || {
             let destination = match self.random.random_bool(0.4) {
                 true => 1,
@@ -107,31 +130,28 @@ impl Workload {
             let operation = Operation {
                 chain: ChainId(0),
                 transfer_id: TransferId(self.random.random()),
-                valid_until_ms: network.genesis.time_ms + 600_000,
+                valid_until_ms,
                 action: Action::Withdraw { outputs: vec![self.draw_output(destination)] },
                 guard: None,
             };
             (self.draw_wallet(), operation)
         };
         let ticks = Vec::from_iter((0..tick_count).map(|_| {
-            Vec::from_iter((0..WITHDRAWALS_PER_SECOND * TICK_MS / 1_000).map(|_| draw_operation()))
+            Vec::from_iter((0..withdrawals_per_second * TICK_MS / 1_000).map(|_| draw_operation()))
         }));
-        let network = network.registry.get_network();
-        let ticks = map_computations(Duration::MAX, ticks, |operations| {
-            let sign = |(wallet, operation): (u32, Operation)| {
-                operation.sign(network, &derive_key("wallet", wallet))
-            };
-            Vec::from_iter(operations.into_iter().map(sign))
+        let funds = map_computations(Duration::MAX, ticks.iter().collect(), |operations| {
+            Vec::from_iter(operations.iter().map(|(wallet, operation)| {
+                let Output { token, amount, .. } = operation.get_outputs()[0];
+                let key = WalletKey::Ed25519(derive_key("wallet", *wallet).get_public_key());
+                Allocation { wallet: key.compute_address(), token, amount }
+            }))
         });
-        allocations.extend(ticks.iter().flatten().map(|signed| {
-            let Output { token, amount, .. } = signed.operation.get_outputs()[0];
-            Allocation { wallet: signed.compute_sender(), token, amount }
-        }));
+        allocations.extend(funds.into_iter().flatten());
         ticks
     }
 
     /// Advances `source` by an epoch in which `count` exits, two fifths of all, are for chain 0.
-    fn seal_source_epoch(&mut self, source: u32, count: u32) -> (Vec<Exit>, MerkleLog) {
+    fn seal_source_epoch(&mut self, source: u32, count: u32) -> SourceEpoch {
         let mut outputs = Vec::from_iter((0..count).map(|_| self.draw_output(0)));
         outputs.sort_by_key(|output| output.claim_mode);
         let (random, (header, range_start)) =
@@ -150,15 +170,15 @@ impl Workload {
         let mut leaves = hash_exits(&exits);
         leaves.resize_with(exits.len() * 5 / 2, || random.random());
         let log = MerkleLog::new(leaves);
+        (header.previous_hash, header.stored_height) = (header.compute_hash(), header.height);
         (header.height, header.first_position) = (Height(header.height.0 + 1), first_position);
         (header.exit_count, header.epoch_exit_root) = (log.get_size() as u32, log.get_root());
-        (exits, log)
+        SourceEpoch { header: header.clone(), exits, log }
     }
 
-    /// Returns the bundles and manual claims that reach chain 0 in `tick`. A fifth of the manual exits
-    /// is never claimed.
-    pub fn certify_bundles(&mut self, network: &mut TestNetwork, tick: u64) -> Vec<ClaimBundle> {
-        let tick_credits = CREDITS_PER_SECOND * TICK_MS as f64 / 1_000.0;
+    /// Returns the epochs of `tick` that have an exit to chain 0.
+    pub fn seal_epochs(&mut self, tick: u64, credits_per_second: u64) -> Vec<SourceEpoch> {
+        let tick_credits = credits_per_second as f64 * TICK_MS as f64 / 1_000.0;
         let total_weight: f64 = (2..CHAIN_COUNT).map(|rank| 1.0 / f64::from(rank)).sum();
         let mut epochs = Vec::new();
         for source in 1..CHAIN_COUNT {
@@ -172,14 +192,22 @@ impl Workload {
             let mean_count = tick_credits * share * f64::from(tick_count);
             let count = (mean_count + self.random.random::<f64>()) as u32;
             if count > 0 && (tick as u32 + source).is_multiple_of(tick_count) {
-                epochs.push((source, self.seal_source_epoch(source, count)));
+                epochs.push(self.seal_source_epoch(source, count));
             }
         }
-        let headers = Vec::from_iter(epochs.iter().map(|it| &self.sources[it.0 as usize].0));
+        epochs
+    }
+
+    /// Returns the bundles and manual claims that reach chain 0 in `tick`. A fifth of the manual exits
+    /// is never claimed.
+    pub fn build_bundles(
+        &mut self,
+        tick: u64,
+        epochs: &[SourceEpoch],
+        inclusions: Vec<CheckpointInclusion>,
+    ) -> Vec<ClaimBundle> {
         let mut bundles = Vec::new();
-        for ((header, inclusion), (_, (exits, log))) in
-            headers.iter().zip(network.certify_headers(&headers)).zip(&epochs)
-        {
+        for (SourceEpoch { header, exits, log }, inclusion) in epochs.iter().zip(inclusions) {
             let build_bundle = |exits: &[Exit]| {
                 let indexes = exits.iter().map(|exit| exit.position.0 - header.first_position.0);
                 ClaimBundle {

@@ -203,6 +203,10 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
                 }
                 let mut assessed = baseline;
                 report.pressure = GrowthBaseline::assess_disk(&mut assessed, space, stored_bytes);
+                // A start drops the unflushed data, which only the replay brings back.
+                if !has_all_data && baseline.is_some_and(|it| it.was_filling(space)) {
+                    report.pressure = Some(DiskPressure::Filling);
+                }
                 report.budget = assessed.map(|it| it.compute_claim_budget(space, stored_bytes));
                 report.merge_counts(previous_report.budget.as_ref());
                 if let Some(budget) = &mut report.budget {

@@ -71,6 +71,11 @@ impl GrowthBaseline {
         (available_bytes < compute_reserve(size_bytes)).then_some(DiskPressure::Exhausted)
     }
 
+    /// Returns whether the last assessment found the replica filling its disk, unless `space` has been freed since.
+    pub fn was_filling(&self, space: DiskSpace) -> bool {
+        self.is_filling && space.available_bytes <= self.available_bytes
+    }
+
     /// Returns a budget in which no claim is counted yet.
     pub fn compute_claim_budget(&self, space: DiskSpace, stored_bytes: u64) -> ClaimBudget {
         let allowance_bytes = self.compute_allowance(space.size_bytes);

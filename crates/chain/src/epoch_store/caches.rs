@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use buttonwood_delivery::CertifiedExits;
 use buttonwood_messages::chain::ClientId;
@@ -11,17 +10,19 @@ use buttonwood_protocol::Height;
 use tokio::sync::{OnceCell, SetOnce};
 use tokio::time::Instant;
 
-use super::item_cache::ItemCache;
-use super::recent_epochs::RecentEpochs;
+use super::height_cache::{HeightCache, MAX_IDLE_TIME};
+use super::recent_epochs::{EPOCH_OVERHEAD_BYTES, RecentEpochs};
 use crate::EpochCache;
-use crate::state::LoadedEpoch;
+use crate::state::{EpochItems, LoadedEpoch};
 
 /// An epoch in memory takes about three times its witness.
 const MAX_CACHED_WITNESS_BYTES: usize = 16 << 20;
 /// About 13 MB with their logs.
 const MAX_CACHED_EXITS: usize = 64 << 10;
-/// Old epochs are dropped when none has been read for this long.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(3);
+/// About 200,000 transfers in small epochs.
+const MAX_RANDOM_WITNESS_BYTES: usize = 64 << 20;
+/// Of exits, credits, operations and epochs together. About 50 MB.
+const MAX_CACHED_ITEMS: usize = 1 << 18;
 
 /// The consecutive epochs of one source.
 pub type LoadedEpochs = Arc<[LoadedEpoch]>;
@@ -55,10 +56,12 @@ pub fn find_epoch(epochs: &[LoadedEpoch], height: Height) -> Option<&LoadedEpoch
 pub struct Caches {
     /// Apart from `old`, so that no request evicts the epochs that fresh receipts are made from.
     recent: RecentEpochs<LoadedEpoch>,
-    /// By their first height.
+    /// For readers of consecutive or whole epochs, by their first height.
     old: EpochCache<LoadedEpochs>,
     old_read_at: Instant,
-    pub items: ItemCache,
+    /// For receipts and proofs. Apart from `old`, because a subscriber would fill it in passing.
+    random: HeightCache<LoadedEpoch>,
+    pub items: HeightCache<Arc<EpochItems>>,
     pub deliveries: EpochCache<CertifiedExits>,
     /// The loads that are under way. After a failover, thousands of retries need the same few
     /// epochs, more than a cache holds.
@@ -70,7 +73,12 @@ impl Caches {
     pub fn new() -> Self {
         Self {
             recent: RecentEpochs::new(Instant::now()),
-            items: ItemCache::new(),
+            random: HeightCache::new(MAX_RANDOM_WITNESS_BYTES, |(epoch, _)| {
+                epoch.witness.len() + EPOCH_OVERHEAD_BYTES
+            }),
+            items: HeightCache::new(MAX_CACHED_ITEMS, |epoch| {
+                1 + epoch.exits.len() + epoch.credits.len() + epoch.operations.len()
+            }),
             old: EpochCache::new(MAX_CACHED_WITNESS_BYTES, |epochs| {
                 epochs.iter().map(|(epoch, _)| epoch.witness.len()).sum()
             }),
@@ -85,6 +93,7 @@ impl Caches {
         let (height, witness_bytes) = (epoch.1.header.height, epoch.0.witness.len());
         self.recent.add_epoch(height, epoch, witness_bytes, Instant::now());
         self.items.clear_if_idle();
+        self.random.clear_if_idle();
         let is_in_use = self.old_read_at.elapsed() < MAX_IDLE_TIME;
         self.old.retain_epochs(|_| is_in_use);
     }
@@ -94,12 +103,22 @@ impl Caches {
         self.old.insert_epoch(first_height, epochs);
     }
 
+    /// Adds `epochs` for a read of one item at `height`, unless another reader of the same load has.
+    pub fn add_random_epochs(&mut self, height: Height, epochs: &[LoadedEpoch]) {
+        if self.random.get_epoch(height).is_none() {
+            for epoch in epochs {
+                self.random.insert_epoch(epoch.1.header.height, epoch.clone());
+            }
+        }
+    }
+
     pub fn has_recent_epoch(&mut self, height: Height) -> bool {
         self.recent.get_epoch(height, Instant::now()).is_some()
     }
 
     pub fn get_epoch(&mut self, height: Height) -> Option<LoadedEpoch> {
-        self.recent.get_epoch(height, Instant::now()).cloned().or_else(|| {
+        let recent = self.recent.get_epoch(height, Instant::now()).cloned();
+        recent.or_else(|| self.random.get_epoch(height)).or_else(|| {
             let epochs = self.old.find_epoch(|_, epochs| find_epoch(epochs, height).is_some())?;
             self.old_read_at = Instant::now();
             find_epoch(&epochs, height).cloned()

@@ -31,7 +31,7 @@ enum OpenEpoch {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum EpochAccess {
+pub(super) enum EpochAccess {
     Items,
     /// As `Items`, and the next epochs are prefetched from the object store.
     SequentialItems,
@@ -245,7 +245,7 @@ impl EpochStore {
             let remaining = &remaining[..remaining.len().min(MAX_READ_LOOKUPS)];
             let cached = {
                 let cache = &mut self.caches.lock().items;
-                Vec::from_iter(remaining.iter().map(|(height, _)| cache.get_items(*height)))
+                Vec::from_iter(remaining.iter().map(|(height, _)| cache.get_epoch(*height)))
             };
             let missing = remaining.iter().zip(&cached).filter(|(_, epoch)| epoch.is_none());
             let missing = missing.map(|(item, _)| *item).collect();
@@ -286,7 +286,7 @@ impl EpochStore {
             let epochs = Vec::from_iter(epochs.into_iter().map(Arc::new));
             let mut caches = self.caches.lock();
             for (height, epoch) in (first_height.0..).zip(&epochs) {
-                caches.items.insert_items(Height(height), epoch.clone());
+                caches.items.insert_epoch(Height(height), epoch.clone());
             }
             drop(caches);
             let get_epoch = |height: Height| &*epochs[(height.0 - first_height.0) as usize];
@@ -362,11 +362,23 @@ impl EpochStore {
             }
             source => source,
         };
+        let (epoch, certificate) = self.load_source(client, source, height, access).await?;
+        Ok((OpenEpoch::Loaded(epoch), certificate))
+    }
+
+    /// Returns the certified epoch at `height` of `source`. Concurrent calls share one load.
+    pub(super) async fn load_source(
+        &self,
+        client: ClientId,
+        source: EpochSource,
+        height: Height,
+        access: EpochAccess,
+    ) -> Result<LoadedEpoch, ApiError> {
         let (first_height, cost) = (source.get_first_height(), source.estimate_load_cost());
         let load = {
             let mut caches = self.caches.lock();
-            if let Some((epoch, certificate)) = caches.get_epoch(height) {
-                return Ok((OpenEpoch::Loaded(epoch), certificate));
+            if let Some(epoch) = caches.get_epoch(height) {
+                return Ok(epoch);
             }
             caches.join_load(client, source.get_heights())
         };
@@ -385,9 +397,11 @@ impl EpochStore {
             result = own_turn => { result?; }
         }
         let epochs = load.epochs.get().expect("a finished turn has loaded them");
-        self.caches.lock().add_old_epochs(first_height, epochs.clone());
-        let (epoch, certificate) = find_epoch(epochs, height).expect("it was located there");
-        Ok((OpenEpoch::Loaded(epoch.clone()), certificate.clone()))
+        match access {
+            EpochAccess::Items => self.caches.lock().add_random_epochs(height, epochs),
+            _ => self.caches.lock().add_old_epochs(first_height, epochs.clone()),
+        }
+        Ok(find_epoch(epochs, height).expect("it was located there").clone())
     }
 
     async fn locate_epoch(

@@ -10,11 +10,11 @@ use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
 use buttonwood_storage::{IdMatch, StorageError};
 use futures::future::join_all;
 
-use super::history::{LOOKUPS_PER_EPOCH, group_items};
+use super::history::{EpochAccess, LOOKUPS_PER_EPOCH, group_items};
 use super::{EpochStore, LOOKUP_COST, MAX_READ_LOOKUPS};
 use crate::state::operation_index::{find_operation, list_sender_candidates, list_table_senders};
 use crate::state::tables::{ItemLocation, OperationKey};
-use crate::state::{ChainSnapshot, ItemReader, report_read_failure};
+use crate::state::{ChainSnapshot, Epoch, EpochSource, ItemReader, report_read_failure};
 
 /// A listing first reads this many more operations, in case some are of another id with the same hash.
 const SPARE_CANDIDATE_COUNT: usize = 4;
@@ -35,6 +35,12 @@ fn read_key(epoch: &dyn ItemReader, index: u32) -> Result<OperationKey, ApiError
     epoch
         .read_operation(index)
         .map(|signed| (signed.compute_sender(), signed.operation.transfer_id))
+}
+
+/// An epoch in memory has the keys of its withdrawals only.
+fn get_withdrawal_key(epoch: &Epoch, index: u32) -> Option<OperationKey> {
+    let exit = &epoch.executed.exits[*epoch.get_exit_indexes(index).first()? as usize];
+    Some((exit.payment.sender, exit.payment.transfer_id))
 }
 
 fn find_matches(
@@ -184,26 +190,35 @@ impl EpochStore {
         Ok(cached_keys.into_iter().map(|key| key.map_or_else(&mut take_stored_key, Ok)).collect())
     }
 
-    /// An epoch in memory has the keys of its withdrawals only.
     fn get_cached_key(&self, location: ItemLocation) -> Option<OperationKey> {
         let (epoch, _) = self.caches.lock().get_epoch(location.height)?;
-        let exit = &epoch.executed.exits[*epoch.get_exit_indexes(location.index).first()? as usize];
-        Some((exit.payment.sender, exit.payment.transfer_id))
+        get_withdrawal_key(&epoch, location.index)
     }
 
     async fn read_stored_keys(
         &self,
         client: ClientId,
         snapshot: &Arc<ChainSnapshot>,
-        items: Arc<[(Height, u32)]>,
+        all_items: Arc<[(Height, u32)]>,
     ) -> Result<Vec<Result<OperationKey, ApiError>>, ApiError> {
-        let mut keys = Vec::with_capacity(items.len());
-        while keys.len() < items.len() {
-            let (snapshot, items, start) = (snapshot.clone(), items.clone(), keys.len());
+        let mut keys = Vec::with_capacity(all_items.len());
+        while keys.len() < all_items.len() {
+            let (snapshot, items, start) = (snapshot.clone(), all_items.clone(), keys.len());
             let lookup_count = MAX_READ_LOOKUPS.min(LOOKUPS_PER_EPOCH * (items.len() - start));
             let group =
                 move || group_items(&snapshot, &items[start..]).map_err(report_read_failure);
             let groups = self.run_work(client, LOOKUP_COST * lookup_count as u32, group).await?;
+            // A single key's receipt needs the block rebuilt, and a crowd of statuses shares that work.
+            if let ([(source @ EpochSource::Compacted { .. }, _)], &[(height, index)]) =
+                (&groups[..], &all_items[..])
+                && source.get_cold_archive().is_none()
+            {
+                let load = self.load_source(client, source.clone(), height, EpochAccess::Items);
+                let key = Box::pin(load).await.map(|(epoch, _)| get_withdrawal_key(&epoch, index));
+                if let Some(result) = key.transpose() {
+                    return Ok(vec![result]);
+                }
+            }
             let counts = Vec::from_iter(groups.iter().map(|group| group.1.len()));
             let results = join_all(self.read_groups(client, groups, read_key)).await;
             for (result, count) in results.into_iter().zip(counts) {

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// epoch in memory takes about three times its witness.
 const MAX_WITNESS_BYTES: usize = 64 << 20;
 /// What an epoch counts beside its witness.
-const EPOCH_OVERHEAD_BYTES: usize = 2 << 10;
+pub(super) const EPOCH_OVERHEAD_BYTES: usize = 2 << 10;
 /// Two slots of the fixed cadence, and a margin.
 const MAX_AGE: Duration = Duration::from_secs(25);
 /// An epoch is fresh while it is among this many latest ones, or younger than `MAX_FRESH_AGE`.

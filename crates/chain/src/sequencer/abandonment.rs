@@ -54,15 +54,16 @@ async fn list_forged_checkpoints(
 ) -> Result<Vec<SignedCheckpoint>, ApiError> {
     let mut witness = decode_value::<Witness>(&epoch.witness);
     chain.complete_witness(COLLECTOR_CLIENT, &mut witness, registry).await?;
-    // The checkpoints ascend, so those of retired keys come first.
+
     let mut proofs = witness.retirement_proofs.into_iter();
     let is_forged = |checkpoint: &SignedCheckpoint| {
-        let proof = proofs.next().unwrap_or_default();
+        let is_retired = registry.is_checkpoint_key_retired(checkpoint.checkpoint.sequence);
+        let proof = is_retired.then(|| proofs.next()).flatten().unwrap_or_default();
         matches!(
             checkpoint.verify(&proof, registry, &chain.checkpoint_cache),
             Err(CertificateError::InvalidSignature { .. }
                 | CertificateError::InvalidRetirementProof { .. })
         )
     };
-    Ok(witness.input.claims.iter().map(|claims| claims.checkpoint).filter(is_forged).collect())
+    Ok(witness.input.iterate_checkpoints().copied().filter(is_forged).collect())
 }

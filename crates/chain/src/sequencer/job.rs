@@ -6,8 +6,8 @@ use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, PostponedExit
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, Address, ClaimBundle, Height, OperationHashes, SignedOperation, TransferId,
-    VerifiedClaims,
+    Action, Address, ChainId, ClaimBundle, FinalState, Height, OperationHashes, SignedOperation,
+    TransferId, VerifiedClaims,
 };
 use buttonwood_storage::{IdMatch, UnflushedId};
 use tokio::sync::oneshot;
@@ -53,6 +53,8 @@ pub struct OperationDecisions {
     pub required_height: Height,
     /// How many of the operations were executed for the first time.
     pub executed_count: usize,
+    /// The cost of their signatures.
+    pub executed_signature_cost: usize,
     /// The caller has confirmed that no epoch up to this height has any of the job's transfer ids.
     pub searched_height: Height,
     /// The operations that the id index may have above that height, and the later ones that affect
@@ -64,6 +66,8 @@ pub struct OperationDecisions {
     pub undecided_wallets: BTreeMap<Address, ErrorCode>,
     /// Set by a caller that could not confirm the registry. Each new operation gets this retriable error.
     pub registry_error: Option<ApiError>,
+    /// Set by the caller. A refusal also covers the later signings of its transfer id up to this time.
+    pub refuse_until_ms: u64,
     /// Notified, before any commit, once the executor has decided every operation. It is dropped instead
     /// if one has a retriable error.
     pub execution_sender: Option<oneshot::Sender<()>>,
@@ -93,7 +97,11 @@ pub struct ClaimJob<B = ClaimBundle> {
 
 pub enum ClaimOrigin {
     Client(ReplySender<ClaimDecisions>),
-    Relayer { report: Box<dyn FnOnce(DeliveryOutcome) + Send> },
+    Relayer {
+        report: Box<dyn FnOnce(DeliveryOutcome) + Send>,
+    },
+    /// A client asks for the refund of a bundle of this chain's own exits, to this retired chain.
+    Refund(ReplySender<ClaimDecisions>, Box<FinalState>),
 }
 
 pub struct ClaimDecisions {
@@ -131,6 +139,16 @@ impl VerifiedOperation {
             Action::Withdraw { .. }
             | Action::SetRecords { .. }
             | Action::RequireOpenWallets { .. } => [self.hashes.sender; 2],
+        }
+    }
+}
+
+impl ClaimJob<VerifiedClaims> {
+    /// Returns the source under which the nullifier set has the positions that the job spends.
+    pub fn get_nullifier_source(&self) -> ChainId {
+        match self.origin {
+            ClaimOrigin::Refund(..) => self.bundle.destination.to_refund_source(),
+            _ => self.bundle.source.chain,
         }
     }
 }
@@ -194,7 +212,9 @@ impl PendingReply {
     pub fn send(self) {
         match self {
             Self::Operations(reply, result) => drop(reply.send(result)),
-            Self::Claims(ClaimOrigin::Client(reply), result) => drop(reply.send(result)),
+            Self::Claims(ClaimOrigin::Client(reply) | ClaimOrigin::Refund(reply, _), result) => {
+                drop(reply.send(result))
+            }
             Self::Claims(ClaimOrigin::Relayer { report, .. }, result) => report(match result {
                 Ok(ClaimDecisions { credited_count, postponed, .. }) => {
                     DeliveryOutcome::Committed { credited_count, postponed }
@@ -213,11 +233,19 @@ impl CallPart {
 }
 
 fn compute_cost(operations: &[SignedOperation]) -> u64 {
-    operations.iter().map(|signed| signed.operation.get_outputs().len().max(1) as u64).sum()
+    let costs = operations.iter().map(|signed| {
+        signed.operation.get_outputs().len().saturating_sub(1) + signed.compute_signature_cost()
+    });
+    costs.sum::<usize>() as u64
+}
+
+/// Returns the number of `operations`, if all have Ed25519 keys, and otherwise more.
+pub fn sum_signature_costs(operations: &[SignedOperation]) -> usize {
+    operations.iter().map(SignedOperation::compute_signature_cost).sum()
 }
 
 impl Job {
-    /// Returns the job's cost in the fair queues: about one for each exit.
+    /// Returns the job's cost in the fair queues: about one for each exit or Ed25519 signature.
     pub fn get_cost(&self) -> u64 {
         match self {
             Self::Operations(job) => compute_cost(job.operations.as_slice()).max(1),
@@ -229,7 +257,10 @@ impl Job {
     pub fn is_abandoned(&self) -> bool {
         match self {
             Self::Operations(job) => job.reply.is_closed(),
-            Self::Claims(ClaimJob { origin: ClaimOrigin::Client(reply), .. }) => reply.is_closed(),
+            Self::Claims(ClaimJob {
+                origin: ClaimOrigin::Client(reply) | ClaimOrigin::Refund(reply, _),
+                ..
+            }) => reply.is_closed(),
             Self::Claims(_) => false,
         }
     }

@@ -31,6 +31,10 @@ impl Proposal {
 
     pub fn prepare_epoch(self) -> PreparedEpoch {
         let SealedDraft { chain, content, ledger_writes, refusals, sealed_at_ms } = self.draft;
+        // A block has at most 64 KiB for an epoch's extension, and compresses no refund.
+        let skips_block = self.skips_block
+            || content.byte_count >= MIN_ARCHIVED_EPOCH_BYTES
+            || !content.extension.refunds.is_empty();
         let claims = merge_claims(content.bundles);
         let returns = locate_returns(&claims, &content.returns);
         let entry = EpochEntry {
@@ -47,14 +51,7 @@ impl Proposal {
         let (run, height, stored_height) = (self.run.id, content.height, self.stored_height);
         PreparedEpoch::new(
             chain,
-            SealedEpoch {
-                run,
-                height,
-                stored_height,
-                entry,
-                refusals,
-                skips_block: self.skips_block || content.byte_count >= MIN_ARCHIVED_EPOCH_BYTES,
-            },
+            SealedEpoch { run, height, stored_height, entry, refusals, skips_block },
             sealed_at_ms,
             &content.operation_hashes,
         )

@@ -23,7 +23,7 @@ pub async fn fetch_view_and_time(
     let host = chain.context.get_host();
     let requested_at = host.get_local_time();
     let TimedReply { value: view, max_time_ms } =
-        chain.context.aggregator.call(GetChainAndTime { chain: chain.id }).await?;
+        chain.context.aggregator.call_for_commit(GetChainAndTime { chain: chain.id }).await?;
     let (time_ms, received_at) = (view.quota.time_ms, host.get_local_time());
     let registry_version = view.quota.registry_version;
     Ok((view, ConfirmedTime { time_ms, max_time_ms, registry_version, requested_at, received_at }))

@@ -13,7 +13,7 @@ use crate::epoch_store::MAX_READ_LOOKUPS;
 use crate::state::{ChainSnapshot, tables};
 
 /// A scan takes about as long for this many rows as a look-up takes for one.
-const ROWS_PER_LOOKUP: usize = 16;
+pub(super) const ROWS_PER_LOOKUP: usize = 16;
 /// Enough for a wallet with up to `ROWS_PER_LOOKUP` tokens.
 const LOOKUPS_PER_WALLET: usize = 2;
 

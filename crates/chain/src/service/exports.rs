@@ -82,7 +82,10 @@ impl Call<'_> {
         Ok(ClaimProof { bundle, exit_tree_proof })
     }
 
-    async fn find_exit_height(&self, position: Position) -> Result<Option<Height>, ApiError> {
+    pub(super) async fn find_exit_height(
+        &self,
+        position: Position,
+    ) -> Result<Option<Height>, ApiError> {
         let find_height =
             move |state: &Arc<ChainSnapshot>| tables::find_exit_height(&state.view, position);
         self.epochs.read_snapshot(self.client, 1, find_height).await

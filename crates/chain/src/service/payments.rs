@@ -4,7 +4,7 @@ use buttonwood_messages::ApiError;
 use buttonwood_messages::listing::{
     ExitDestinations, GetAction, MAX_PAGE_ITEMS, ReadExits, SearchExitDestinations,
 };
-use buttonwood_protocol::{Action, Address, ChainId, Position};
+use buttonwood_protocol::{Address, ChainId, Position, SignedOperation};
 use buttonwood_storage::Direction;
 
 use super::Call;
@@ -20,10 +20,9 @@ impl Call<'_> {
     pub(super) async fn get_action(
         &self,
         GetAction { sender, transfer_id }: GetAction,
-    ) -> Result<Option<Action>, ApiError> {
+    ) -> Result<Option<SignedOperation>, ApiError> {
         self.confirm_leadership().await?;
-        let signed = self.epochs.read_operation(self.client, (sender, transfer_id)).await?;
-        Ok(signed.map(|signed| signed.operation.action))
+        self.epochs.read_operation(self.client, (sender, transfer_id)).await
     }
 
     pub(super) async fn search_exit_destinations(

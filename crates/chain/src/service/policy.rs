@@ -11,7 +11,7 @@ use crate::handle::report_not_sequencer;
 use crate::state::Command;
 use crate::state::tables::REPLACED_POLICIES;
 
-/// Hashing the largest policy and verifying its signature.
+/// Hashing the largest policy and verifying its signature, for each holder that signs.
 const AUTHORIZATION_COST: Duration = Duration::from_millis(1);
 
 impl Call<'_> {
@@ -90,6 +90,7 @@ impl Call<'_> {
             return Err(ApiError::new(ErrorCode::WrongChain, message));
         }
         let network = chain.context.endpoint.get_network_id();
+        let cost = AUTHORIZATION_COST * update.signer.get_threshold() as u32;
         // In the client's queue, because anyone can send an invalid signature.
         let check = move || {
             if !update.has_valid_signature(network) {
@@ -98,6 +99,6 @@ impl Call<'_> {
             }
             Ok((update.signer.compute_address(), update.next))
         };
-        self.epochs.run_work(self.client, AUTHORIZATION_COST, check).await
+        self.epochs.run_work(self.client, cost, check).await
     }
 }

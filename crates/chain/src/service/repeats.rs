@@ -62,12 +62,14 @@ impl Call<'_> {
         // The searched epochs cannot change under this sequencer, because a rewind ends it.
         let (mut job, reply) = OperationJob::new(self.client, new_operations, received_at);
         job.decisions.searched_height = searched_height;
+        job.decisions.refuse_until_ms = decisions.refuse_until_ms;
         job.decisions.registry_error = decisions.registry_error.clone();
         job.decisions.undecided_wallets = decisions.undecided_wallets.clone();
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let later = reply.await.map_err(report_dropped_job)??;
         decisions.required_height = decisions.required_height.max(later.required_height);
         decisions.executed_count += later.executed_count;
+        decisions.executed_signature_cost += later.executed_signature_cost;
         decisions.undecided_wallets = later.undecided_wallets;
         for (index, result) in new_indexes.iter().zip(later.results) {
             decisions.results[*index] = result;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_messages::chain::Balances;
-use buttonwood_messages::packed::{PackedOperations, SubmitPacked};
+use buttonwood_messages::packed::PackedOperations;
 use buttonwood_messages::signed_answers::{ConfirmOperation, ConfirmedOutcome, GetSignedBalances};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Answer, AnswerNonce, AnswerSignature};
@@ -22,7 +22,7 @@ impl Call<'_> {
     ) -> Result<ConfirmedOutcome, ApiError> {
         let mut part = PackedOperations::default();
         part.add_encoding(&call.encoded);
-        let results = self.submit_packed(SubmitPacked { parts: vec![part] }).await?.remove(0);
+        let results = self.submit_parts(vec![part], call.refuse_until_ms).await?.remove(0);
         let mut results = results.into_results(1).expect("this chain's results are well-formed");
         let error = match results.remove(0) {
             Ok(receipt) => return Ok(ConfirmedOutcome::Executed(receipt)),

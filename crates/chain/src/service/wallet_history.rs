@@ -257,14 +257,21 @@ impl Call<'_> {
             |exit: &Exit| find_policy_hold(&current.policy, &registry, exit.source, &exit.payment);
         let mut holds = Vec::from_iter(exits.iter().map(find_hold));
         let certified_height = self.epochs.get_certified_height();
-        let returnable =
-            exits.iter().enumerate().filter(|(_, it)| it.payment.terms.is_returnable());
+        let own_chain = chain.id;
+        let returnable = exits
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.payment.terms.is_returnable() || it.source == own_chain);
         let keys = Vec::from_iter(returnable.map(|(index, it)| (index, (it.source, it.position))));
         for chunk in keys.chunks(MAX_READ_LOOKUPS) {
             let keys = chunk.to_vec();
             let heights = self.epochs.read_snapshot(self.client, chunk.len(), move |state| {
-                let reads =
-                    keys.iter().map(|(_, key)| tables::RETURNED_CLAIMS.read(&state.view, key));
+                let reads = keys.iter().map(|&(_, (source, position))| match source == own_chain {
+                    true => {
+                        Ok(tables::find_claim(&state.view, source, position)?.map(|it| it.height))
+                    }
+                    false => tables::RETURNED_CLAIMS.read(&state.view, &(source, position)),
+                });
                 reads.collect::<Result<Vec<_>, _>>()
             });
             for ((index, _), height) in chunk.iter().zip(heights.await?) {

@@ -25,7 +25,11 @@ pub enum AuditCommand {
 pub async fn run_command(command: AuditCommand, options: &GlobalOptions) -> Result<Value, Failure> {
     match command {
         AuditCommand::Export(arguments) => export::run_export(arguments, options).await,
-        AuditCommand::Audit(arguments) => chain_report::run_audit(arguments, options).await,
+        AuditCommand::Audit(arguments) => {
+            #[cfg(all(target_os = "linux", target_env = "gnu"))]
+            crate::heap_retention::retain_audit_pages();
+            chain_report::run_audit(arguments, options).await
+        }
         AuditCommand::Reconcile(arguments) => {
             reconciliation_report::run_reconciliation(arguments, options).await
         }

@@ -8,7 +8,7 @@ use std::path::Path;
 use buttonwood_runtime::Host;
 use tempfile::NamedTempFile;
 
-use super::check_overwrite;
+use super::{ProtectedKind, check_overwrite};
 use crate::failure::{Failure, IoContext};
 
 /// A file that appears under its name only when it is complete.
@@ -19,11 +19,18 @@ pub struct OutputFile<'a> {
 
 impl<'a> OutputFile<'a> {
     pub fn create(path: &'a Path) -> Result<Self, Failure> {
+        Self::create_replacing(path, None)
+    }
+
+    pub fn create_replacing(
+        path: &'a Path,
+        replaceable_kind: Option<ProtectedKind>,
+    ) -> Result<Self, Failure> {
         let action = format!("create {}", path.display());
         if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
             return Err(io::Error::other("it is not a regular file")).with_action(action);
         }
-        check_overwrite(path, None)?;
+        check_overwrite(path, replaceable_kind)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         // `File::create` gives the usual permissions; a temporary file's are private.
         let temporary = tempfile::Builder::new().make_in(directory, |path| File::create_new(path));
@@ -32,6 +39,13 @@ impl<'a> OutputFile<'a> {
 
     pub fn get_file(&self) -> &File {
         self.temporary.as_file()
+    }
+
+    pub fn finish_with(self, bytes: &[u8]) -> Result<(), Failure> {
+        self.get_file()
+            .write_all(bytes)
+            .with_action(format_args!("write {}", self.path.display()))?;
+        self.finish()
     }
 
     pub fn finish(self) -> Result<(), Failure> {
@@ -43,9 +57,7 @@ impl<'a> OutputFile<'a> {
 }
 
 pub fn write_file(path: &Path, bytes: &[u8]) -> Result<(), Failure> {
-    let output = OutputFile::create(path)?;
-    output.get_file().write_all(bytes).with_action(format_args!("write {}", path.display()))?;
-    output.finish()
+    OutputFile::create(path)?.finish_with(bytes)
 }
 
 /// Keeps a spreadsheet from running `text` as a formula, and a terminal from interpreting it.

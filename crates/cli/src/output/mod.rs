@@ -6,7 +6,7 @@ mod text;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 
@@ -80,14 +80,18 @@ pub async fn show_progress<T>(describe: impl Fn() -> String, work: impl Future<O
     }
 }
 
-/// Returns UTC, rounded down to a second.
-pub fn format_time(time_ms: u64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
+/// A time after the year 9999 is that year's last.
+fn to_system_time(time_ms: u64) -> SystemTime {
+    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+    UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS))
 }
 
-/// Returns UTC with milliseconds. A time after the year 9999 is that year's last.
+/// Returns UTC, rounded down to a second.
+pub fn format_time(time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(to_system_time(time_ms)).to_string()
+}
+
+/// Returns UTC with milliseconds.
 pub fn format_precise_time(time_ms: u64) -> String {
-    const MAX_TIME_MS: u64 = 253_402_300_799_999;
-    let time = UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS));
-    humantime::format_rfc3339_millis(time).to_string()
+    humantime::format_rfc3339_millis(to_system_time(time_ms)).to_string()
 }

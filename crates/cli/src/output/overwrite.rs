@@ -4,7 +4,8 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use buttonwood_audit::EXPORT_MAGIC;
+use buttonwood_audit::{EXPORT_MAGIC, RETIREMENT_MAGIC};
+use buttonwood_client::signing::{PREPARED_PREFIX, WALLET_FILE_PREFIX};
 use buttonwood_deployment::{BACKUP_MAGIC, NetworkBackup, read_key_file};
 
 use crate::failure::{Failure, FailureClass, IoContext};
@@ -18,8 +19,11 @@ const PEM_KEY_MARKER: &str = "PRIVATE KEY-----";
 #[derive(Clone, Copy, PartialEq)]
 pub enum ProtectedKind {
     Key,
+    WalletFile,
+    PreparedMessage,
     Export,
     Backup,
+    RetirementFile,
 }
 
 fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
@@ -33,10 +37,20 @@ fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
     if prefix.starts_with(EXPORT_MAGIC) {
         return Ok(Some(ProtectedKind::Export));
     }
+    if prefix.starts_with(RETIREMENT_MAGIC) {
+        return Ok(Some(ProtectedKind::RetirementFile));
+    }
     if prefix.starts_with(BACKUP_MAGIC) || NetworkBackup::is_metadata_file(path) {
         return Ok(Some(ProtectedKind::Backup));
     }
     let text = String::from_utf8_lossy(&prefix);
+    match text.trim_start_matches(|it: char| it.is_whitespace() || it == '\u{feff}') {
+        text if text.starts_with(WALLET_FILE_PREFIX) => return Ok(Some(ProtectedKind::WalletFile)),
+        text if text.starts_with(PREPARED_PREFIX) => {
+            return Ok(Some(ProtectedKind::PreparedMessage));
+        }
+        _ => {}
+    }
     let is_key = text.contains(ENCRYPTED_PREFIX)
         || text.contains(PEM_KEY_MARKER)
         || (prefix.len() < PREFIX_BYTES && read_key_file(path).is_ok());
@@ -51,8 +65,11 @@ pub fn check_overwrite(
     let name = match identify_file(path)?.filter(|kind| Some(*kind) != replaceable_kind) {
         None => return Ok(()),
         Some(ProtectedKind::Key) => "a secret key",
+        Some(ProtectedKind::WalletFile) => "a wallet file",
+        Some(ProtectedKind::PreparedMessage) => "a prepared message",
         Some(ProtectedKind::Export) => "an export",
         Some(ProtectedKind::Backup) => "a backup",
+        Some(ProtectedKind::RetirementFile) => "a retirement file",
     };
     let message = format!("the output path {} holds {name}; choose another path", path.display());
     Err(Failure::new(FailureClass::Usage, "DATA_EXISTS", message))

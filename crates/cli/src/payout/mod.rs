@@ -38,7 +38,7 @@ enum SeparatorName {
 pub struct PayoutArguments {
     /// Pay each row of a CSV file with the columns destination, recipient, token and amount.
     /// After an interruption, run the same command again
-    #[arg(long, conflicts_with = "id")]
+    #[arg(long, conflicts_with_all = ["id", "prepare"])]
     pub file: Option<PathBuf>,
     /// The payout's name, such as 2027-01. A wallet pays each name once, so each new payout needs
     /// a new one. Only a wallet's first payout may omit it
@@ -84,7 +84,8 @@ pub async fn run_payout(
         return Err(refuse_file(path, "--results-file would overwrite it"));
     }
     check_overwrite(&results_path, None)?;
-    let signer = &Signer::open_unconfirmed(&arguments.signer, options).await?;
+    let signer =
+        &Signer::open_unconfirmed(&arguments.signer, arguments.payout.dry_run, options).await?;
     // Listings never change, so a stale registry reads a row as the latest does, or refuses it.
     let find_finished_payout = async {
         tokio::time::sleep(UNCONFIRMED_LOOKUP_DELAY).await;
@@ -139,7 +140,7 @@ fn build_payout(
     };
     file.parse_rows(signer.chain, registry, entry_options)
         .and_then(|rows| {
-            Payout::new(&signer.client, &signer.wallet, signer.chain, &rows, payout_options)
+            Payout::new(&signer.client, &*signer.wallet, signer.chain, &rows, payout_options)
         })
         .map_err(|error| explain_error(path, error))
 }

@@ -58,8 +58,11 @@ impl PayoutCommand<'_> {
         let is_paid = run.paid_row_count == self.file.get_rows().len();
         let mut result = signals.run_until_signal(self.check_payments(run)).await;
         let row_errors = result.is_err().then(|| self.list_row_errors());
-        if result.is_ok() && !options.dry_run {
-            result = signals.run_until_signal(self.pay_rows(run, is_paid)).await;
+        if result.is_ok() {
+            result = match options.dry_run {
+                true => run.check_returns().map_err(|error| explain_error(self.path, error)),
+                false => signals.run_until_signal(self.pay_rows(run, is_paid)).await,
+            };
         }
         let mut report = self.describe_payout(run);
         if let Some(errors) = row_errors.filter(|errors| !errors.is_empty()) {

@@ -68,7 +68,7 @@ async fn build_withdrawal(network: &Network, id: u8, amount: u128) -> Value {
         "signature": {
             "scheme": "SIGNATURE_SCHEME_ED25519",
             "publicKey": network.alice.get_key().get_public_key().to_string(),
-            "value": signed.signature.to_string(),
+            "value": hex::encode(buttonwood_protocol::encode(&signed.signature)),
         },
         "outputs": [{
             "destination": 1,

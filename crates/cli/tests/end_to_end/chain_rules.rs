@@ -89,6 +89,32 @@ async fn a_payout_above_the_capacity_pays_every_row_as_the_limit_refills() {
 }
 
 #[tokio::test]
+async fn a_row_above_the_capacity_refuses_its_payout_before_any_payment() {
+    let network = Network::start().await;
+    let set_capacity = |capacity: u32| {
+        let limit = format!("--capacity {capacity}base --refill-per-second 100base");
+        run_operator(&network, &format!("operator set-outflow-limit 0 0:0 {limit}")).expect_json();
+    };
+    let bob = network.bob.get_address();
+    let rows = format!("1,{bob},0:0,100base\n1,{bob},0:0,101base\n0,{bob},0:0,500base\n");
+    let file = network.directory.path().join("payout.csv");
+    std::fs::write(file, format!("destination,to,token,amount\n{rows}")).unwrap();
+    let payout = "transfer --key alice.key --chain 0 --file payout.csv";
+    set_capacity(100);
+    for option in [" --dry-run", ""] {
+        let outcome = network.run(&format!("{payout}{option}"));
+        let report = outcome.expect_error(3, "OUTFLOW_LIMIT_EXCEEDED", "split that row");
+        assert_eq!(report["unpaid_count"], 3);
+        let errors = report["errors"].as_array().unwrap();
+        assert_eq!(Vec::from_iter(errors.iter().map(|error| &error["row"])), [3]);
+    }
+    network.check_balances(0, 0).await;
+    set_capacity(101);
+    network.run(payout).expect_json();
+    network.check_balances(701, 201).await;
+}
+
+#[tokio::test]
 async fn the_authority_passes_on_and_the_operator_replaces_a_stolen_one() {
     let network = Network::start().await;
     let (alice, bob) = (network.alice.get_address(), network.bob.get_address());

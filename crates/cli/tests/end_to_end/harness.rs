@@ -50,13 +50,17 @@ pub fn run(directory: &Path, arguments: &str) -> Outcome {
 }
 
 pub fn run_executable(executable: &str, directory: &Path, arguments: &str) -> Outcome {
-    let output = build_command_of(executable, directory, arguments).output().unwrap();
-    let [stdout, stderr] =
-        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    Outcome { exit_code: output.status.code(), stdout, stderr }
+    Outcome::from_command(&mut build_command_of(executable, directory, arguments))
 }
 
 impl Outcome {
+    pub fn from_command(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        Self { exit_code: output.status.code(), stdout, stderr }
+    }
+
     #[track_caller]
     pub fn expect_text(self) -> String {
         assert_eq!(self.exit_code, Some(0), "{self:#?}");

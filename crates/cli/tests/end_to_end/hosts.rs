@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::time::{Duration, SystemTime};
 
 use buttonwood_client::{Client, ClientSettings, Wallet, generate_transfer_id};
 use buttonwood_deployment::{Deployment, LoopbackPorts, PortRange};
@@ -254,6 +255,15 @@ fn only_the_generated_directory_initializes_its_network() {
     fs::write(hosts.get_path("released/operator/uninitialized"), "").unwrap();
     fs::rename(hosts.get_path("deployment"), hosts.get_path("moved")).unwrap();
     HOSTS.into_iter().for_each(|host| hosts.start_host(host));
+    // A snapshot of the directory keeps its inodes, and is restored long after it was generated.
+    let marker = fs::File::open(hosts.get_path("moved/operator/uninitialized")).unwrap();
+    let set_age = |hours: u64| {
+        marker.set_modified(SystemTime::now() - Duration::from_secs(hours * 3_600)).unwrap()
+    };
+    set_age(7);
+    let outcome = hosts.run("deploy init --deployment moved");
+    outcome.expect_error(3, "CHANGE_REFUSED", "over 6 hours ago");
+    set_age(5);
     hosts.run("deploy init --deployment moved").expect_json();
     for name in ["copy", "links", "released"] {
         let outcome = hosts.run(&format!("deploy init --deployment {name}"));

@@ -40,6 +40,7 @@ mod references;
 #[cfg(target_os = "linux")]
 mod replaced_hosts;
 #[cfg(target_os = "linux")]
+mod retirement;
 mod returns;
 mod self_signed_tls;
 #[cfg(target_os = "linux")]
@@ -50,4 +51,6 @@ mod three_chains;
 #[cfg(target_os = "linux")]
 mod tutorial;
 mod wallet_errors;
+#[cfg(target_os = "linux")]
+mod wallet_keys;
 mod wallets;

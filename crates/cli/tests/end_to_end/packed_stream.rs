@@ -96,7 +96,9 @@ async fn each_operation_and_claim_of_a_message_has_its_own_result() {
     ]);
     valid.push(valid[1_199].clone());
     let mut forged = sign_withdrawal(network, 3_000, 1, 1);
-    forged.signature.0[40] ^= 1;
+    let mut signature = forged.compute_committed_signature();
+    signature.0[40] ^= 1;
+    forged.signature = signature.into();
     let refused = [
         (Vec::new(), InvalidArgument),
         (encode(&valid[0])[..100].to_vec(), InvalidArgument),

@@ -72,6 +72,11 @@ async fn a_reference_is_refused_until_both_of_its_chains_are_upgraded() {
     );
     let info = call_api(&network, "GetNetworkInfo", &json!({}));
     assert_eq!((&info["protocolVersion"], &info["version1Chains"]), (&json!(2), &json!([1])));
+    let refresh = call_api(&network, "GetNetworkInfo", &json!({ "isRefresh": true }));
+    assert_eq!(refresh["encodedRegistryEntries"], info["encodedRegistryEntries"]);
+    for field in ["encodedGenesis", "nodes"] {
+        assert!(refresh[field].is_null() && !info[field].is_null(), "{field}");
+    }
     let info = call_api(&network, "GetNetworkInfo", &json!({ "protocolVersion": 1 }));
     assert_eq!(get_error_code(&info), Some("UPGRADE_REQUIRED"));
 

@@ -173,9 +173,12 @@ async fn a_payout_reports_its_returned_rows_and_never_pays_them_again() {
     write_file(&network, "a.csv", format!("{HEADER}\n{rows}\n"));
     let run_payout = |options: &str| network.run(&format!("{PAYOUT} a.csv --name june{options}"));
     let get_counts = |report: Value| json!([report["settled_count"], report["returned_count"]]);
-    for _ in 0..2 {
-        let report =
-            run_payout(" --returnable").expect_error(9, "TRANSFER_RETURNED", "returned 1 of");
+    for option in ["", "", " --dry-run", " --no-wait"] {
+        let report = run_payout(&format!(" --returnable{option}")).expect_error(
+            9,
+            "TRANSFER_RETURNED",
+            "returned 1 of",
+        );
         assert_eq!(get_counts(report), json!([2, 1]));
         let statuses = read_column(&network, "a.june.results.csv", "status");
         assert_eq!(statuses, ["returned", "settled", "settled"]);

@@ -159,6 +159,36 @@ async fn an_id_that_was_refused_with_a_longer_lifetime_is_paid_once_the_wallet_i
 }
 
 #[tokio::test]
+async fn a_final_error_of_a_retry_covers_another_clients_signing_from_a_later_checkpoint() {
+    let network = Network::start().await;
+    let (Network { client, alice, bob, .. }, chain) = (&network, ChainId(0));
+    let transfer_id = generate_transfer_id();
+    let sign_payment = async |client| {
+        let action =
+            Action::Transfer { recipient: alice.get_address(), token: TOKEN, amount: Amount(5) };
+        bob.sign_action(client, chain, transfer_id, action).await.unwrap()
+    };
+    let pay_bob = async |amount| {
+        let (id, recipient) = (generate_transfer_id(), bob.get_address());
+        client.transfer(alice, chain, id, recipient, TOKEN, Amount(amount)).await.unwrap();
+    };
+    let retry = sign_payment(client).await;
+    pay_bob(1).await;
+    let other_client = Client::connect(&[network.get_url()], ClientSettings::default()).await;
+    let other_client = &other_client.unwrap();
+    let delayed = sign_payment(other_client).await;
+    assert!(retry.operation.valid_until_ms < delayed.operation.valid_until_ms);
+    let error = client.submit(retry).await.unwrap_err();
+    assert_eq!((error.code, error.is_retriable()), (ErrorCode::InsufficientBalance, false));
+    assert!(error.message.contains("token 0:0"), "{error}");
+
+    pay_bob(4).await;
+    let error = other_client.submit(delayed).await.unwrap_err();
+    assert_eq!((error.code, error.is_retriable()), (ErrorCode::InsufficientBalance, false));
+    other_client.submit(sign_payment(other_client).await).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_repeat_does_not_guess_what_an_output_to_a_silent_destination_waits_for() {
     let network = Network::start().await;
     let payment =

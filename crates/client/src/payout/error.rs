@@ -38,7 +38,7 @@ pub enum PayoutError {
     /// `terms` are those with which it resumes.
     #[error("this wallet has started the payout \"{name}\" with other terms: {terms}")]
     TermsConflict { name: PayoutName, terms: OutputTerms },
-    /// The payout has finished, and no run of it pays those rows again.
+    /// No run of the payout pays those rows again.
     #[error("the destinations have returned {row_count} of the payout's rows")]
     RowsReturned { row_count: usize },
     #[error("this wallet has started the same rows under another name")]

@@ -24,6 +24,7 @@ use super::Payout;
 use super::name_record::NameRecord;
 use super::plan::{Batch, MAX_BATCH_ROWS};
 use crate::failure::Failure;
+use crate::signing::sign_operation;
 use crate::{Client, DEFAULT_OPERATION_LIFETIME};
 
 /// A change hides the markers of runs in flight.
@@ -91,7 +92,7 @@ impl Payout {
             SigningLog::Record(record) => Some(self.build_guard(record)),
         };
         let operation = Operation { chain, transfer_id, valid_until_ms, action, guard };
-        Ok(self.wallet.sign_operation(client.get_network_id(), operation))
+        sign_operation(&*self.wallet, client.get_network_id(), operation).await
     }
 
     /// Records that signings may expire in `period`, and returns their most rows.

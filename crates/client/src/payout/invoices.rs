@@ -10,7 +10,7 @@ use super::guards::GuardState;
 use super::outcome::Outcomes;
 use super::plan::Guard;
 use super::{Payout, PayoutError, PayoutRow};
-use crate::Wallet;
+use crate::signing::WalletSigner;
 
 /// Gives an invoice and its cell in a results file the same text. That cell has spaces for control
 /// characters, and a leading apostrophe if a spreadsheet would run it as a formula.
@@ -19,13 +19,13 @@ fn normalize_invoice(invoice: &str) -> String {
     invoice.trim_start_matches(|it: char| it == '\'' || it.is_whitespace()).trim_end().to_owned()
 }
 
-/// Returns `None` if no row has an invoice. The wallet's key salts the hash, because guards are public.
-pub(super) fn hash_invoices(rows: &[PayoutRow], wallet: &Wallet) -> Option<Hash> {
+/// Returns `None` if no row has an invoice. The wallet's secret salts the hash, because guards are public.
+pub(super) fn hash_invoices(rows: &[PayoutRow], wallet: &dyn WalletSigner) -> Option<Hash> {
     let rows = rows.iter().map(|row| (row.payment, normalize_invoice(row.invoice)));
     let rows = rows.filter(|(_, invoice)| !invoice.is_empty());
     let mut encodings = Vec::from_iter(rows.map(|row| encode(&row)));
     encodings.sort_unstable();
-    let input = ("buttonwood-payout-1", "invoices", wallet.get_key().get_seed(), &encodings);
+    let input = ("buttonwood-payout-1", "invoices", wallet.get_invoice_salt(), &encodings);
     (!encodings.is_empty()).then(|| Sha256::digest(encode(&input)).into())
 }
 

@@ -3,7 +3,7 @@
 use buttonwood_messages::batch_receipts::MAX_PROVEN_ITEMS;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, Operation, OperationReceipt, Signature, SignedOperation, TransferId, WalletKey,
+    Action, Operation, OperationReceipt, Signature, SignedOperation, TransferId,
 };
 use futures::stream::{self, StreamExt, TryStreamExt};
 
@@ -31,7 +31,7 @@ impl Payout {
     /// A receipt covers neither the time nor the signature.
     fn build_unsigned(&self, transfer_id: TransferId, action: Action) -> SignedOperation {
         SignedOperation {
-            signer: WalletKey::Ed25519(self.wallet.get_key().get_public_key()),
+            signer: self.wallet.get_wallet_key(),
             operation: Operation {
                 chain: self.plan.source,
                 transfer_id,
@@ -39,7 +39,7 @@ impl Payout {
                 action,
                 guard: None,
             },
-            signature: Signature([0; _]),
+            signature: Signature([0; _]).into(),
         }
     }
 

@@ -48,6 +48,7 @@ mod settlement;
 mod submission;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub use buttonwood_input::{DecimalSeparator, EntryOptions, Row};
 use buttonwood_messages::{ApiError, ErrorCode};
@@ -63,7 +64,8 @@ use self::outcome::Outcomes;
 pub use self::outcome::{PaymentOutcome, PaymentStatus};
 use self::plan::{Plan, sum_payments};
 pub use self::run::PayoutRun;
-use crate::{Client, Wallet};
+use crate::Client;
+use crate::signing::WalletSigner;
 
 /// Equal rows are separate payments, and the order of the rows does not matter.
 #[derive(Clone, Copy, Debug)]
@@ -97,7 +99,7 @@ pub struct PayoutOptions {
 /// A payout's payments, and what is known of each. Dropping any of its futures is safe.
 pub struct Payout {
     client: Client,
-    wallet: Wallet,
+    wallet: Arc<dyn WalletSigner>,
     options: PayoutOptions,
     plan: Plan,
     invoice_hash: Option<Hash>,
@@ -113,7 +115,7 @@ impl Payout {
     /// bounds each call and each wait for a certificate.
     pub fn new(
         client: &Client,
-        wallet: &Wallet,
+        wallet: &dyn WalletSigner,
         source: ChainId,
         rows: &[PayoutRow],
         options: PayoutOptions,
@@ -141,7 +143,7 @@ impl Payout {
             Plan::new(name, (source, wallet.get_address()), rows, totals).with_terms(options.terms);
         let outcomes = Outcomes::new(&plan);
         let invoice_hash = invoices::hash_invoices(rows, wallet);
-        let (client, wallet) = (client.clone(), wallet.clone());
+        let (client, wallet) = (client.clone(), wallet.to_shared());
         Ok(Self { client, wallet, options, plan, invoice_hash, outcomes })
     }
 
@@ -154,7 +156,7 @@ impl Payout {
         });
         let options = PayoutOptions { terms: OutputTerms::Final, ..self.options.clone() };
         let rows = Vec::from_iter(payments.map(PayoutRow::from));
-        Self::new(&self.client, &self.wallet, self.plan.source, &rows, options)
+        Self::new(&self.client, &*self.wallet, self.plan.source, &rows, options)
             .expect("the rows are as valid as with their references")
     }
 

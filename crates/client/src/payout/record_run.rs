@@ -45,8 +45,10 @@ impl Payout {
         }
     }
 
-    /// Fails unless both chains of each row that is returnable or has a reference are upgraded.
+    /// Fails unless both chains of each row that is returnable or has a reference are upgraded, and the
+    /// wallet's key can spend on the source.
     pub(super) async fn check_upgrades(&self) -> Result<(), ApiError> {
+        self.client.check_key_support(&self.wallet.get_wallet_key(), self.plan.source).await?;
         let find_chain = || {
             let registry = self.client.get_registry();
             let rows = self.plan.payments.iter().filter(|row| !row.is_plain());

@@ -243,8 +243,8 @@ impl<'a> PayoutRun<'a> {
         payments.filter(|(_, outcome)| !outcome.is_paid()).map(|(payment, _)| *payment).collect()
     }
 
-    /// Checks that the wallet covers the unpaid rows, and that their destinations accept them. This
-    /// is a dry run. Each row that a destination would refuse gets its `error`.
+    /// Checks that the wallet covers the unpaid rows, and that the outflow limits and their destinations
+    /// accept them. This is a dry run. Each row that would be refused gets its `error`.
     pub async fn check_payments(&self) -> Result<(), ApiError> {
         self.check_rows(&self.payout.client, |_, _| true).await.map(drop)
     }
@@ -256,7 +256,10 @@ impl<'a> PayoutRun<'a> {
         let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
         let stops_payout = |(destination, token), error: &ApiError| {
             let registry = client.get_registry();
-            match registry.get_chain(destination).is_none_or(|record| record.is_closed) {
+            match registry
+                .get_chain(destination)
+                .is_none_or(|record| record.is_closed || record.is_draining)
+            {
                 true => self.start_time_ms.is_none(),
                 // A retriable error may stand for the refusal of a token that is not listed.
                 false => !error.is_retriable() || registry.get_token_listing(token).is_none(),
@@ -276,7 +279,8 @@ impl<'a> PayoutRun<'a> {
         stops_payout: impl Fn((ChainId, TokenId), &ApiError) -> bool,
     ) -> Result<Refusals, ApiError> {
         let refusals = self.record_refusals(client).await;
-        let result = self.check_balances(&self.list_unpaid_payments());
+        let capacity_result = self.check_capacities(client).await;
+        let result = self.check_balances(&self.list_unpaid_payments()).and(capacity_result);
         let errors = refusals.iter().filter(|(key, error)| stops_payout(**key, error));
         match result.and(check_refusals(errors.map(|(_, error)| error))) {
             Ok(()) => Ok(refusals),
@@ -301,6 +305,43 @@ impl<'a> PayoutRun<'a> {
             outcome.error = refusals.get(&(destination, token)).cloned().map(Box::new);
         }
         refusals
+    }
+
+    /// Fails if an unpaid row exceeds the capacity of an outflow limit, and sets each such row's `error`.
+    async fn check_capacities(&self, client: &Client) -> Result<(), ApiError> {
+        let Payout { plan, outcomes, .. } = self.payout;
+        let list_errors = || {
+            let (registry, outcomes) = (&client.get_registry(), outcomes.lock());
+            let limits =
+                registry.build_chain_rules(plan.source, registry.get_version()).outflow_limits;
+            Vec::from_iter(plan.payments.iter().enumerate().filter_map(|(index, row)| {
+                let capacity = limits.get(&row.token)?.capacity;
+                let is_unpaid_exit = row.destination != plan.source && !outcomes[index].is_paid();
+                (is_unpaid_exit && row.amount > capacity).then(|| {
+                    let [amount, capacity] =
+                        [row.amount, capacity].map(|it| format_amount(it, row.token, registry));
+                    let advice = match outcomes[index].status {
+                        PaymentStatus::Unpaid => "split that row",
+                        _ => "an earlier run may yet pay it, so raise the limit and run this payout again",
+                    };
+                    let message = format!(
+                        "a row of {amount} {} exceeds the capacity {capacity} of chain {}'s outflow \
+                         limit; {advice}",
+                        format_token(row.token, registry),
+                        plan.source
+                    );
+                    (index, ApiError::new(ErrorCode::OutflowLimitExceeded, message))
+                })
+            }))
+        };
+        if list_errors().is_empty() {
+            return Ok(());
+        }
+        // The operator may have raised the limit.
+        client.fetch_latest_registry().await.map_err(mark_undecided)?;
+        let errors = list_errors();
+        errors.iter().for_each(|(index, error)| outcomes.record_error(*index..index + 1, error));
+        errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))
     }
 
     fn check_balances(&self, payments: &[Output]) -> Result<(), ApiError> {
@@ -335,7 +376,8 @@ impl<'a> PayoutRun<'a> {
     /// Pays the unpaid rows, and returns once the sender is debited for each. Once any run may have
     /// paid a row, every [`PayoutError::Api`] is retriable whatever its code.
     pub async fn pay(&self) -> Result<(), PayoutError> {
-        self.pay_until_current(false).await
+        self.pay_until_current(false).await?;
+        self.check_returns()
     }
 
     /// Pays the unpaid rows, and returns once every row's credit is certified. It claims the exits
@@ -343,6 +385,11 @@ impl<'a> PayoutRun<'a> {
     /// [`PaymentStatus::Sent`].
     pub async fn pay_and_settle(&self) -> Result<(), PayoutError> {
         self.pay_until_current(true).await?;
+        self.check_returns()
+    }
+
+    /// Fails with [`PayoutError::RowsReturned`] if any row is known to be returned.
+    pub fn check_returns(&self) -> Result<(), PayoutError> {
         match self.payout.count_rows(PaymentStatus::Returned) {
             0 => Ok(()),
             row_count => Err(PayoutError::RowsReturned { row_count }),

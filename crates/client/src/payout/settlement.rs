@@ -106,9 +106,10 @@ impl Payout {
         stream::iter(ranges)
             .for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |range| self.look_up_destination(range))
             .await;
-        if !self.plan.find_terms().is_returnable() {
-            return;
-        }
+        let (is_returnable, registry) =
+            (self.plan.find_terms().is_returnable(), self.client.get_registry());
+        let mut parts = self.list_sent_parts();
+        parts.retain(|part| is_returnable || registry.is_chain_retired(part.destination));
         let client =
             &self.client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
         let failed_destinations = &Mutex::new(BTreeSet::new());
@@ -118,8 +119,7 @@ impl Payout {
                 failed_destinations.lock().insert(part.destination);
             }
         };
-        let parts = stream::iter(self.list_sent_parts());
-        parts.for_each_concurrent(MAX_CONCURRENT_LOOKUPS, look_up_part).await;
+        stream::iter(parts).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, look_up_part).await;
     }
 
     async fn look_up_destination(&self, Range { start, end }: Range<usize>) {

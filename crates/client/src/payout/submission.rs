@@ -90,7 +90,7 @@ impl Payout {
         action: Action,
     ) -> Result<OperationReceipt, ApiError> {
         let signed =
-            self.wallet.sign_unchecked(&self.client, self.plan.source, transfer_id, action);
+            self.client.sign_unchecked(&*self.wallet, self.plan.source, transfer_id, action);
         self.client.submit(signed.await?).await
     }
 
@@ -149,9 +149,11 @@ impl Payout {
         let max_row_count = remote.iter().map(|index| batches[*index].range.len()).max();
         let batch_limit =
             (exit_limit / max_row_count.unwrap_or(MAX_BATCH_ROWS).min(max_part_rows)).max(1);
+        let [local_limit, batch_limit] = [MAX_SUBMITTED_ROWS, batch_limit]
+            .map(|it| it.min(self.wallet.get_max_pending_signings()));
         // Unless they are boxed, the compiler cannot prove that they are `Send`.
         let submissions = join(
-            stream::iter(local).for_each_concurrent(MAX_SUBMITTED_ROWS, submit_batch).boxed(),
+            stream::iter(local).for_each_concurrent(local_limit, submit_batch).boxed(),
             stream::iter(remote).for_each_concurrent(batch_limit, submit_batch).boxed(),
         );
         // Tokio's budget lets a task advance 128 futures a poll, and wakes the rest in reverse order.

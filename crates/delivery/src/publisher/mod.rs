@@ -20,6 +20,7 @@ use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::bundling::EncodedEpoch;
 pub(crate) use self::state::PublisherCounts;
 use self::state::PublisherState;
 use crate::links::Senders;
@@ -125,12 +126,27 @@ impl<'a> Publisher<'a> {
             match epochs.recv().await {
                 Ok(certified) => {
                     let durations = self.monitor.get_source_durations(&certified);
-                    self.modify_state(|state, now| state.publish_epoch(&certified, durations, now));
+                    let encoded = self.encode_epoch(&certified).await;
+                    self.modify_state(|state, now| {
+                        state.publish_epoch((&certified, encoded), durations, now);
+                    });
                 }
                 Err(RecvError::Lagged(_)) => self.modify_state(|state, _| state.record_lag()),
                 Err(RecvError::Closed) => std::future::pending().await,
             }
         }
+    }
+
+    async fn encode_epoch(&self, certified: &CertifiedExits) -> EncodedEpoch {
+        if certified.certificate.inclusion.is_over_quota {
+            return EncodedEpoch::default();
+        }
+        let (log, registry) = (certified.log.clone(), self.context.registry.get());
+        let cost = EncodedEpoch::estimate_cost(&log);
+        self.context
+            .get_host()
+            .run_computation(cost, move || EncodedEpoch::new(&log, &registry))
+            .await
     }
 
     pub async fn run_timers(&self) -> Infallible {

@@ -11,9 +11,9 @@ use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{ClaimedExit, Gap, NodeId, Position, TokenId};
 use tokio::time::Instant;
 
-use super::bundling::ExitRun;
+use super::bundling::{EncodedBundle, ExitRun};
 use crate::filter::FilterRefusal;
-use crate::ranges::{RangeMap, span_ranges};
+use crate::ranges::{Classified, RangeMap, span_ranges};
 use crate::wire::MAX_MESSAGE_RANGES;
 use crate::{
     BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW, ExitFilter, FilterId, HeldExits, compute_bundle_credit,
@@ -76,6 +76,18 @@ struct Range {
     is_untrimmed: bool,
     /// It was released from `postponed`, so each of its returnable exits needs a grant.
     needs_grant: bool,
+}
+
+/// The classes of a [`Range`]. A released one needs a grant and is not sent.
+const UNSENT: usize = 0;
+const SUSPECT: usize = 1;
+const RELEASED: usize = 2;
+
+impl Classified for Range {
+    fn get_classes(&self) -> [bool; 3] {
+        let is_released = self.needs_grant && !matches!(self.state, RangeState::Sent(_));
+        [self.is_unsent(), self.is_suspect, is_released]
+    }
 }
 
 impl Range {
@@ -170,6 +182,11 @@ impl Pair {
         self.ranges.is_empty() && self.held.is_none() && self.postponed.is_none()
     }
 
+    /// Returns whether exits may go under the cached filter. `may_filter` if the relayer may have seen another.
+    pub fn is_filter_known(&self, may_filter: bool) -> bool {
+        !self.is_filter_stale && (self.is_filter_checked || !may_filter)
+    }
+
     pub fn get_first_position(&self) -> Option<Position> {
         self.ranges.iter().next().map(|(range, _)| range.start)
     }
@@ -186,7 +203,7 @@ impl Pair {
     }
 
     fn has_released_range(&self) -> bool {
-        self.ranges.iter().any(|(_, it)| it.needs_grant && !matches!(it.state, RangeState::Sent(_)))
+        self.ranges.has_class(RELEASED)
     }
 
     pub fn needs_return_grant(&self) -> bool {
@@ -253,6 +270,39 @@ impl Pair {
         added
     }
 
+    /// Adds a newly certified run as sent through `relayer`, with the result of [`Self::add_run`] and
+    /// [`Self::take_bundle`]. Returns false, and changes nothing, unless nothing is unsent and the window holds it.
+    pub fn add_sent_run(
+        &mut self,
+        bundles: &[EncodedBundle],
+        (relayer, window): (NodeId, u64),
+        now: Instant,
+    ) -> bool {
+        let credit: u64 = bundles.iter().map(|it| compute_bundle_credit(it.exit_count)).sum();
+        if self.has_unsent_range()
+            || bundles[0].range.start < self.ranges.get_end()
+            || credit > self.compute_free_credit(false, window, now)
+        {
+            return false;
+        }
+        for bundle in bundles {
+            self.ranges.fill_range(bundle.range, Range::new(RangeState::Sent(relayer), true, now));
+            self.take_credit(bundle.first_position, bundle.exit_count, false);
+        }
+        self.published_end = bundles[bundles.len() - 1].range.end;
+        self.last_run_length = bundles.iter().map(|bundle| bundle.exit_count as u64).sum();
+        self.limit_range_count(now);
+        true
+    }
+
+    fn take_credit(&mut self, first_position: Position, exit_count: usize, is_backlog: bool) {
+        let credit = compute_bundle_credit(exit_count);
+        let (held_credit, is_backlog) =
+            self.credits.entry(first_position).or_insert((0, is_backlog));
+        *held_credit += credit;
+        self.credit_sums[usize::from(*is_backlog)] += credit;
+    }
+
     /// The destination is asked about `bounds` in the next urgent notice.
     pub fn add_unknown(&mut self, bounds: Gap, now: Instant) {
         self.fill_unknown(bounds, false, now);
@@ -297,11 +347,12 @@ impl Pair {
     }
 
     fn iterate_unsent(&self) -> impl DoubleEndedIterator<Item = (Gap, &Range)> {
-        self.ranges.iter().filter(|(_, range)| range.is_unsent())
+        let ranges = self.has_unsent_range().then(|| self.ranges.iter());
+        ranges.into_iter().flatten().filter(|(_, range)| range.is_unsent())
     }
 
     pub fn has_unsent_range(&self) -> bool {
-        self.iterate_unsent().next().is_some()
+        self.ranges.has_class(UNSENT)
     }
 
     /// Returns the oldest recent range that there is credit for, or else the backlog's oldest.
@@ -407,11 +458,7 @@ impl Pair {
             self.add_held(HeldExits { range, filter_id, listed_token_count: count }, now);
         }
         if let Some(first) = exits.first() {
-            let credit = compute_bundle_credit(exits.len());
-            let (held_credit, is_backlog) =
-                self.credits.entry(first.position).or_insert((0, selection.is_backlog));
-            *held_credit += credit;
-            self.credit_sums[usize::from(*is_backlog)] += credit;
+            self.take_credit(first.position, exits.len(), selection.is_backlog);
         }
         self.limit_range_count(now);
         (refused.or(postponed).is_some() || !exits.is_empty()).then_some(exits)
@@ -509,38 +556,38 @@ impl Pair {
     /// Marks what went through `relayer`, and what is unknown, for the next urgent notice.
     pub fn suspect_ranges(&mut self, relayer: NodeId) {
         self.filter_check_relayer.take_if(|asked| *asked == relayer);
-        for (_, range) in self.ranges.iter_mut() {
+        self.ranges.modify_values(|_, range| {
             range.is_suspect |= !range.is_unconfirmed
                 && [RangeState::Sent(relayer), RangeState::Unknown].contains(&range.state);
-        }
+        });
     }
 
     pub fn suspect_unknown_ranges(&mut self) {
-        for (_, range) in self.ranges.iter_mut() {
+        self.ranges.modify_values(|_, range| {
             range.is_suspect |= !range.is_unconfirmed && range.state == RangeState::Unknown;
-        }
+        });
     }
 
     /// `relayer` has only been slow, so the notices that may have overtaken its bundles are void.
     pub fn void_notices(&mut self, relayer: NodeId) {
-        for (_, range) in self.ranges.iter_mut() {
+        self.ranges.modify_values(|_, range| {
             if range.state == RangeState::Sent(relayer) {
                 (range.noticed_at, range.is_suspect) = (None, false);
             }
-        }
+        });
     }
 
     /// Marks the ranges of the last urgent notice for another one.
     pub fn suspect_noticed_ranges(&mut self) {
-        for (_, range) in self.ranges.iter_mut() {
+        self.ranges.modify_values(|_, range| {
             range.is_suspect |= !range.is_unconfirmed
                 && range.noticed_at.is_some()
                 && range.noticed_at == self.urgent_noticed_at;
-        }
+        });
     }
 
     pub fn has_suspect_range(&self) -> bool {
-        self.ranges.iter().any(|(_, range)| range.is_suspect)
+        self.ranges.has_class(SUSPECT)
     }
 
     pub fn take_urgent_notice(&mut self, now: Instant) -> Vec<Gap> {
@@ -552,7 +599,7 @@ impl Pair {
             });
         }
         let notice = self.take_ranges(|range| range.is_suspect, MAX_URGENT_RANGES, now);
-        self.ranges.iter_mut().for_each(|(_, range)| range.is_suspect = false);
+        self.ranges.modify_values(|_, range| range.is_suspect = false);
         notice
     }
 
@@ -628,22 +675,22 @@ impl Pair {
         max_count: usize,
         now: Instant,
     ) -> Vec<Gap> {
-        let mut notice = Vec::<Gap>::new();
+        let (mut notice, mut is_truncated) = (Vec::<Gap>::new(), false);
         for is_unconfirmed in [false, true] {
-            for (gap, range) in self.ranges.iter_mut().rev() {
-                if range.is_unconfirmed != is_unconfirmed || !is_selected(range) {
-                    continue;
+            self.ranges.modify_values(|gap, range| {
+                if is_truncated || range.is_unconfirmed != is_unconfirmed || !is_selected(range) {
+                    return;
                 }
                 let is_full = notice.len() == max_count;
                 match notice.last_mut() {
                     Some(last) if last.start == gap.end && range.state != RangeState::Unknown => {
                         last.start = gap.start;
                     }
-                    _ if is_full => return notice,
+                    _ if is_full => return is_truncated = true,
                     _ => notice.push(gap),
                 }
                 range.noticed_at = Some(now);
-            }
+            });
         }
         notice
     }
@@ -651,7 +698,7 @@ impl Pair {
     /// Makes one range of a backlog that has grown by one for each epoch.
     pub fn merge_backlog(&mut self, now: Instant) {
         let is_backlog = |it: &Range| it.is_unsent() && it.is_new && it.is_backlog(now);
-        if self.ranges.iter().filter(|(_, range)| is_backlog(range)).nth(1).is_some() {
+        if self.iterate_unsent().filter(|(_, range)| is_backlog(range)).nth(1).is_some() {
             self.ranges.merge_neighbors(|(left_gap, left), (right_gap, right)| {
                 (left_gap.end == right_gap.start && is_backlog(&left) && is_backlog(&right))
                     .then_some(left)
@@ -696,5 +743,79 @@ impl Pair {
                 ..Range::new(RangeState::Unknown, false, now)
             })
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
+    use buttonwood_protocol::{Amount, ChainId, ClaimMode, Registry, encode};
+
+    use super::*;
+    use crate::ExitLog;
+    use crate::publisher::bundling::{EncodedEpoch, find_exit_run};
+    use crate::wire::BundleBody;
+
+    const RELAYER: NodeId = NodeId::Relayer(0);
+
+    /// Each epoch has that many automatic exits to chain 1, then a manual one, and then one to chain 2.
+    fn build_epochs(exit_counts: &[usize]) -> (Vec<ExitLog>, Registry) {
+        let mut network = TestNetwork::new(3, Amount(10_000), Position(0));
+        let logs = Vec::from_iter(exit_counts.iter().map(|&count| {
+            let mut withdrawals = vec![build_withdrawal(1, 1); count + 1];
+            withdrawals[count].payment.claim_mode = ClaimMode::Manual;
+            withdrawals.push(build_withdrawal(2, 1));
+            let input = network.build_input(0, Vec::new(), withdrawals);
+            ExitLog::from_executed(network.execute_epoch(0, input).unwrap().0.into())
+        }));
+        (logs, network.registry)
+    }
+
+    fn describe_pair(pair: &Pair) -> String {
+        let Pair { credits, credit_sums, published_end, last_run_length, .. } = pair;
+        let ranges = Vec::from_iter(pair.ranges.iter());
+        format!("{ranges:?} {credits:?} {credit_sums:?} {published_end} {last_run_length}")
+    }
+
+    #[test]
+    fn encoded_run_gives_the_bundles_and_the_state_of_a_selection() {
+        let (logs, registry) = build_epochs(&[1, 1_000, 2_300, 7]);
+        let (mut selecting, mut sending, now) = (Pair::default(), Pair::default(), Instant::now());
+        let selection = Selection {
+            filter: &ExitFilter::default(),
+            filter_id: FilterId::default(),
+            listed_tokens: registry.get_listed_tokens(),
+            relayer: RELAYER,
+            window: CREDIT_WINDOW,
+            is_backlog: false,
+        };
+        for log in &logs {
+            let (run, mut expected) = (find_exit_run(log, ChainId(1)).unwrap(), Vec::new());
+            let mut bounds = selecting.add_run(&run, now);
+            while let Some(exits) = selecting.take_bundle(&run, &mut bounds, &selection, now) {
+                expected.push(encode(&BundleBody { exit_proof: log.prove_exits(&exits), exits }));
+            }
+            let encoded = EncodedEpoch::new(log, &registry);
+            let bundles = &encoded.bundles[encoded.runs[0].1.clone()];
+            assert!(sending.add_sent_run(bundles, (RELAYER, CREDIT_WINDOW), now));
+            assert!(bundles.iter().map(|it| &encoded.bodies[it.body_bytes.clone()]).eq(&expected));
+            assert_eq!(describe_pair(&sending), describe_pair(&selecting));
+        }
+    }
+
+    #[test]
+    fn encoded_run_is_refused_beyond_the_window_behind_unsent_exits_and_within_a_known_range() {
+        let ((logs, registry), now) = (build_epochs(&[5, 20]), Instant::now());
+        let encoded = EncodedEpoch::new(&logs[1], &registry);
+        let (bundles, credit) = (&encoded.bundles[..1], compute_bundle_credit(20));
+        let mut pairs = <[Pair; 3]>::default();
+        pairs[1].add_run(&find_exit_run(&logs[0], ChainId(1)).unwrap(), now);
+        pairs[2].add_unknown(Gap { start: Position(0), end: Position(10) }, now);
+        for (pair, window) in pairs.iter_mut().zip([credit - 1, credit, credit]) {
+            let expected = describe_pair(pair);
+            assert!(!pair.add_sent_run(bundles, (RELAYER, window), now));
+            assert_eq!(describe_pair(pair), expected);
+        }
+        assert!(pairs[0].add_sent_run(bundles, (RELAYER, credit), now));
     }
 }

@@ -56,6 +56,15 @@ impl RecentEpochs {
     /// Returns the first epoch with a deliverable exit to `destination` in `gap`, if the cached ones
     /// show that no other precedes it.
     pub fn find_epoch(&self, destination: ChainId, gap: Gap) -> Option<CertifiedExits> {
+        // A gap mostly spans many epochs, and has exits only in the last.
+        let last_epoch = self.epochs.range(Position(gap.end.0.saturating_sub(1))..).next();
+        if let Some((_, (certified, _))) = last_epoch
+            && let Some(run) = find_exit_run(&certified.log, destination)
+            && run.range.start <= gap.start
+            && !run.get_exits_within(gap).is_empty()
+        {
+            return Some(certified.clone());
+        }
         // `gap` has no such exit before this position.
         let mut empty_end = gap.start;
         for (last_position, (certified, _)) in self.epochs.range(gap.start..) {

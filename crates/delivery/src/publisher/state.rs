@@ -9,7 +9,9 @@ use buttonwood_protocol::{ChainId, Gap, NodeId, Position, Registry, encode, meas
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use super::bundling::{ExitRun, build_pushes, find_exit_run, iterate_exit_runs};
+use super::bundling::{
+    EncodedBundle, EncodedEpoch, ExitRun, build_pushes, find_exit_run, iterate_exit_runs,
+};
 use super::pair::{Pair, Selection};
 use super::recent_epochs::RecentEpochs;
 use super::routers::{MAX_UNRECEIPTED_BYTES, MAX_UNRECEIPTED_LOOKUP_BYTES, Routers};
@@ -77,7 +79,7 @@ pub(super) struct PublisherState {
     pub stretch: f64,
     pub routers: Routers,
     /// Only the destinations with unacknowledged, held or postponed exits.
-    pairs: BTreeMap<ChainId, Pair>,
+    pairs: BTreeMap<ChainId, Box<Pair>>,
     /// Only those that are not the default.
     filters: BTreeMap<ChainId, CachedFilter>,
     filter_cache: FilterCache,
@@ -110,11 +112,6 @@ pub(super) struct PublisherState {
     pub requests: Vec<(NodeId, RouterRequest)>,
     /// By router, and whether they are urgent.
     pub messages: BTreeMap<(NodeId, bool), Vec<AddressedMessage>>,
-}
-
-/// Returns whether exits for `destination` may go to `relayer` under the cached filter.
-fn is_filter_known(pair: &Pair, routers: &Routers, relayer: NodeId, destination: ChainId) -> bool {
-    !pair.is_filter_stale && (pair.is_filter_checked || !routers.may_filter(relayer, destination))
 }
 
 impl PublisherState {
@@ -172,7 +169,7 @@ impl PublisherState {
         self.schedule_tick(now);
         self.pairs.entry(destination).or_insert_with(|| {
             self.next_revision = self.next_revision.wrapping_add(1 << 32);
-            let mut pair = Pair::default();
+            let mut pair = Box::<Pair>::default();
             pair.revision = self.next_revision;
             pair
         })
@@ -195,7 +192,7 @@ impl PublisherState {
     }
 
     fn modify_pairs(&mut self, now: Instant, modify: impl Fn(&mut Pair)) {
-        self.pairs.values_mut().for_each(modify);
+        self.pairs.values_mut().for_each(|pair| modify(pair));
         for destination in Vec::from_iter(self.pairs.keys().copied()) {
             self.advance_pair(destination, now);
         }
@@ -277,7 +274,7 @@ impl PublisherState {
     /// Handles the next certified epoch.
     pub fn publish_epoch(
         &mut self,
-        certified: &CertifiedExits,
+        (certified, encoded): (&CertifiedExits, EncodedEpoch),
         durations: SourceDurations,
         now: Instant,
     ) {
@@ -287,20 +284,49 @@ impl PublisherState {
         if certified.certificate.inclusion.is_over_quota {
             return;
         }
-        let (runs, mut bundles) =
-            (Vec::from_iter(iterate_exit_runs(&certified.log)), BTreeMap::new());
-        self.routers.is_striping |= runs.len() >= MIN_STRIPED_DESTINATIONS
+        let mut bundles = BTreeMap::new();
+        self.routers.is_striping |= encoded.runs.len() >= MIN_STRIPED_DESTINATIONS
             || certified.log.get_exits().len() >= MIN_STRIPED_EXITS;
-        for run in runs {
-            if !run.automatic_exits.is_empty() && !self.registry.lacks_replicas(run.destination) {
-                let bounds = self.open_pair(run.destination, now).add_run(&run, now);
-                if !self.select_bundles((certified, &run), bounds, None, &mut bundles, now) {
-                    self.advance_pair(run.destination, now);
-                }
+        for (destination, indexes) in encoded.runs {
+            let encoded_run = (&encoded.bundles[indexes], &encoded.bodies);
+            if self.registry.lacks_replicas(destination)
+                || self.select_encoded_run(destination, encoded_run, &mut bundles, now)
+            {
+                continue;
+            }
+            let run = find_exit_run(&certified.log, destination).expect("the epoch has the run");
+            let bounds = self.open_pair(destination, now).add_run(&run, now);
+            if !self.select_bundles((certified, &run), bounds, None, &mut bundles, now) {
+                self.advance_pair(destination, now);
             }
         }
         self.push_bundles(certified, durations, bundles, now);
         self.keep_epoch(certified, now);
+    }
+
+    /// Adds a whole new run to `bundles`, and returns true, if the default filter applies and nothing holds it back.
+    fn select_encoded_run(
+        &mut self,
+        destination: ChainId,
+        (run, bodies): (&[EncodedBundle], &Bytes),
+        bundles: &mut BTreeMap<NodeId, Vec<PushedBundle>>,
+        now: Instant,
+    ) -> bool {
+        let relayer = self.routers.select_relayer(destination, MAX_UNRECEIPTED_BYTES, now);
+        let is_default = !run.is_empty() && !self.filters.contains_key(&destination);
+        let Some(relayer) = relayer.filter(|_| is_default) else { return false };
+        let (window, may_filter) =
+            (self.compute_window(), self.routers.may_filter(relayer, destination));
+        let pair = self.open_pair(destination, now);
+        if !pair.is_filter_known(may_filter) || !pair.add_sent_run(run, (relayer, window), now) {
+            return false;
+        }
+        self.counts.pushed_exit_count += run.iter().map(|it| it.exit_count as u64).sum::<u64>();
+        bundles.entry(relayer).or_default().extend(run.iter().map(|bundle| {
+            let body = bodies.slice(bundle.body_bytes.clone());
+            PushedBundle { destination, filter_id: FilterId::default(), body }
+        }));
+        true
     }
 
     /// The next tick evicts the epoch unless a range needs it.
@@ -325,7 +351,8 @@ impl PublisherState {
         let pair = self.pairs.get_mut(&destination).expect("the caller has found the pair");
         let max_bytes = is_backlog.map_or(MAX_UNRECEIPTED_BYTES, |_| MAX_UNRECEIPTED_LOOKUP_BYTES);
         let relayer = self.routers.select_relayer(destination, max_bytes, now);
-        let relayer = relayer.filter(|it| is_filter_known(pair, &self.routers, *it, destination));
+        let relayer =
+            relayer.filter(|it| pair.is_filter_known(self.routers.may_filter(*it, destination)));
         let Some(relayer) = relayer else { return false };
         let (cached, mut fallback) = (self.filters.get(&destination), ExitFilter::default());
         if cached.is_some_and(|cached| cached.filter.is_none()) {
@@ -482,7 +509,7 @@ impl PublisherState {
         let gap = pair.find_lookup(self.compute_window(), now)?;
         let relayer =
             self.routers.select_relayer(destination, MAX_UNRECEIPTED_LOOKUP_BYTES, now)?;
-        is_filter_known(pair, &self.routers, relayer, destination)
+        pair.is_filter_known(self.routers.may_filter(relayer, destination))
             .then_some(Lookup { destination, gap })
     }
 
@@ -634,7 +661,10 @@ impl PublisherState {
             self.stretch,
             now,
         ) {
-            self.modify_pairs(now, |_| {});
+            let waiting = self.pairs.iter().filter(|(_, pair)| pair.has_unsent_range());
+            for destination in Vec::from_iter(waiting.map(|(destination, _)| *destination)) {
+                self.advance_pair(destination, now);
+            }
         }
         if self.routers.take_recovery(router) {
             self.modify_pairs(now, |pair| pair.void_notices(router));
@@ -856,7 +886,7 @@ impl PublisherState {
             self.requests.extend(gateways.iter().map(|it| (*it, RouterRequest::ReportProblem)));
         }
         self.modify_pairs(now, |_| {});
-        let positions = self.pairs.values().filter_map(Pair::find_first_needed_position);
+        let positions = self.pairs.values().filter_map(|pair| pair.find_first_needed_position());
         self.recent_epochs.remove_unneeded(positions.min().unwrap_or(Gap::OPEN_END), now);
         let filter_times = self.pairs.values().filter_map(|pair| pair.get_filter_notice_time(now));
         let times = filter_times.chain(self.tick_time).chain(lacks_relayer.then_some(now));

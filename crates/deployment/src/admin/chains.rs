@@ -87,6 +87,37 @@ impl RegistryAdmin {
         Ok(())
     }
 
+    pub async fn set_chain_draining(
+        &mut self,
+        chain: ChainId,
+        successor: Option<ChainId>,
+        is_draining: bool,
+    ) -> Result<(), DeploymentError> {
+        if (self.get_chain(chain)?.is_draining, self.registry.find_chain_successor(chain))
+            == (is_draining, successor)
+        {
+            return Ok(());
+        }
+        let change = RegistryChange::SetChainDraining { chain, successor, is_draining };
+        self.check_change(&change)?;
+        self.submit_change(change).await
+    }
+
+    /// Fails unless `chain` is retired, or can be.
+    pub fn check_retirement(&self, chain: ChainId) -> Result<(), DeploymentError> {
+        match self.registry.is_chain_retired(chain) {
+            true => Ok(()),
+            false => self.check_change(&RegistryChange::RetireChain { chain }),
+        }
+    }
+
+    pub async fn retire_chain(&mut self, chain: ChainId) -> Result<(), DeploymentError> {
+        if self.registry.is_chain_retired(chain) {
+            return Ok(());
+        }
+        self.submit_change(RegistryChange::RetireChain { chain }).await
+    }
+
     /// Raises those of `chains` that have protocol version 1 to version 2.
     pub async fn upgrade_chains(&mut self, chains: &[ChainId]) -> Result<(), DeploymentError> {
         chains.iter().try_for_each(|chain| self.get_chain(*chain).map(drop))?;

@@ -200,7 +200,8 @@ impl RegistryAdmin {
         let has_reached = async |chain: ChainId| {
             let Some(&height) = heights.get(chain.0 as usize) else { return true };
             let holds_cut = |status: &ReplicaStatus| status.committed_height >= height;
-            self.any_replica(chain, GetReplicaStatus, holds_cut).await
+            self.registry.is_chain_retired(chain)
+                || self.any_replica(chain, GetReplicaStatus, holds_cut).await
         };
         self.wait_for_chains(has_reached).await.map_err(|chains| DeploymentError::Timeout {
             condition: "every chain to reach the aggregator's cut".to_owned(),
@@ -221,7 +222,8 @@ impl RegistryAdmin {
     ) -> Result<(), DeploymentError> {
         let is_current = |version: &RegistryVersion| *version >= loss.registry_version;
         let has_discarded = async |chain| {
-            if is_forced {
+            // A retired chain may have no replica left.
+            if is_forced || self.registry.is_chain_retired(chain) {
                 !self.any_replica(chain, GetStartVersion, |version| !is_current(version)).await
             } else {
                 self.any_replica(chain, GetStartVersion, is_current).await

@@ -81,6 +81,9 @@ impl Deployment {
         }
         let mut chains =
             BTreeSet::from_iter(self.list_nodes().into_iter().filter_map(NodeId::get_chain));
+        // It never changes again, and its replicas may be gone.
+        let registry = self.read_registry()?;
+        chains.retain(|chain| !registry.is_chain_retired(*chain));
         for &chain in member_chains {
             let replica = NodeId::Replica { group: GroupId::Chain(chain), index: 0 };
             self.get_record(replica).map_err(refuse_spec)?;
@@ -89,7 +92,7 @@ impl Deployment {
         let operator = Operator::new(self)?;
         let run = BackupRun {
             deployment: self.clone(),
-            registry: self.read_registry()?,
+            registry,
             endpoint: operator.get_endpoint().clone(),
             operator,
             files: BackupFiles::new(partial.get_path(), self.get_network_id(), partial.get_path()),

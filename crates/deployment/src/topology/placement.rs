@@ -3,6 +3,7 @@
 //! A group's replicas are on three hosts, in as many zones as possible. Each chain has a preferred
 //! sequencer, and the replica with the next index takes over when that one's host is gone.
 
+mod dominant_chains;
 mod replanner;
 mod zone_loss;
 
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use buttonwood_node::get_preferred_leader;
 use buttonwood_protocol::{ChainId, GroupId, NodeId, REPLICA_COUNT};
 
+use self::dominant_chains::DominantChains;
 pub(crate) use self::replanner::Replanner;
 pub use self::zone_loss::{ZoneLoss, ZoneModel};
 use crate::{HostRole, HostSpec, NetworkSpec, list_replicas};
@@ -54,9 +56,24 @@ struct Placer<'a> {
     /// The part of `loads` that is due to sequencers and the aggregator.
     sequencer_loads: Vec<f64>,
     host_indexes: BTreeMap<NodeId, usize>,
+    dominant_chains: DominantChains,
 }
 
-impl Placer<'_> {
+impl<'a> Placer<'a> {
+    fn new(hosts: &'a [HostSpec], weights: impl Iterator<Item = (ChainId, f64)>) -> Self {
+        let (loads, dominant_chains) =
+            (vec![0.0; hosts.len()], DominantChains::select(weights, hosts.len()));
+        let (sequencer_loads, host_indexes) = (loads.clone(), BTreeMap::new());
+        Self { hosts, loads, sequencer_loads, host_indexes, dominant_chains }
+    }
+
+    /// Returns whether `node` is a dominant chain's follower, and `host` runs the aggregator.
+    fn is_reserved_host(&self, node: NodeId, host: usize) -> bool {
+        self.dominant_chains.contains_follower(node)
+            && list_replicas(GroupId::Aggregator)
+                .any(|replica| self.host_indexes.get(&replica) == Some(&host))
+    }
+
     /// Among the hosts with `role`, prefers those with the fewest `peers`, then those whose zone has
     /// the fewest, then the lowest `get_load` for each core.
     fn choose_host(
@@ -112,7 +129,7 @@ impl Placer<'_> {
     /// `chains` are in descending order of their weights.
     fn place_sequencers(&mut self, chains: &[(ChainId, f64)]) {
         for &(chain, weight) in chains {
-            let cost = compute_sequencer_cost(weight);
+            let cost = self.dominant_chains.compute_sequencer_cost(chain, weight);
             let host =
                 self.choose_host(HostRole::Chain, &[], |host| self.sequencer_loads[host] + cost);
             self.sequencer_loads[host] += cost;
@@ -137,10 +154,13 @@ impl Placer<'_> {
             let (followed, failover) =
                 (&mut followed_weights[leader], &mut failover_weights[leader]);
             let mut group = vec![leader];
-            for _ in 1..REPLICA_COUNT {
+            for rank in 1..REPLICA_COUNT {
                 let loads = if weight > 1.0 { &busy_loads } else { &self.loads };
                 let get_load =
-                    |host: usize| loads[host] + SEQUENCER_COST * (followed[host] + weight);
+                    |host: usize| match self.is_reserved_host(get_replica(chain, rank), host) {
+                        true => 0.0,
+                        false => loads[host] + SEQUENCER_COST * (followed[host] + weight),
+                    };
                 group.push(self.choose_host(HostRole::Chain, &group, get_load));
             }
             let get_share = |host: usize| (failover[host] + weight) / self.get_core_count(host);
@@ -187,12 +207,12 @@ pub(crate) fn place_nodes(
         }
     }
 
-    let loads = vec![0.0; hosts.len()];
-    let mut placer =
-        Placer { hosts, sequencer_loads: loads.clone(), loads, host_indexes: BTreeMap::new() };
+    let mut placer = Placer::new(hosts, chains.iter().copied());
     let total_cost: f64 = chains.iter().map(|(_, weight)| compute_sequencer_cost(*weight)).sum();
     let heavy_cost = SEQUENCER_COST.max(MIN_HEAVY_SHARE * total_cost / hosts.len() as f64);
-    let is_heavy = |(_, weight): &(ChainId, f64)| compute_sequencer_cost(*weight) > heavy_cost;
+    let is_heavy = |&(chain, weight): &(ChainId, f64)| {
+        placer.dominant_chains.compute_sequencer_cost(chain, weight) > heavy_cost
+    };
     let (heavy_chains, light_chains) = chains.split_at(chains.partition_point(is_heavy));
     placer.place_sequencers(heavy_chains);
     for role in HostRole::ALL.into_iter().filter(|role| *role != HostRole::Chain) {

@@ -1,8 +1,9 @@
-// Shows returns: the payments with which a destination gives a transfer back to its sender.
+// Shows the payments that their sender has not signed: returns, refunds and sweeps.
 
 /** @import { Payment } from "./types.js" */
 import { createChainLink, createElement, createTransferLink, createWalletLink } from "./dom.js";
 
+const REFUND_REASON = "RETURN_REASON_RETIRED_DESTINATION";
 const REASONS = new Map([
   ["RETURN_REASON_UNACCEPTED_TOKEN", "the destination does not accept the token"],
   ["RETURN_REASON_BELOW_MINIMUM", "the amount is below the destination's minimum"],
@@ -10,6 +11,7 @@ const REASONS = new Map([
   ["RETURN_REASON_UNOPENED_RECIPIENT", "the recipient's wallet is not open"],
   ["RETURN_REASON_EXPIRED", "the deadline has passed"],
   ["RETURN_REASON_BLOCKED_SOURCE", "the destination blocks the source chain"],
+  [REFUND_REASON, "the destination is retired"],
 ]);
 
 /** @param {string} reason */
@@ -22,11 +24,18 @@ export function isReturn({ terms }) {
   return terms?.returnReason !== undefined;
 }
 
+/** @param {Payment} payment */
+export function isRefund({ terms }) {
+  return terms?.returnReason === REFUND_REASON;
+}
+
 /**
- * A return has no operation of its own, so its link leads to the transfer that it gives back.
+ * A return has no operation of its own, so its link leads to the transfer that it gives back. A sweep
+ * does not name the token authority that has signed it.
  * @param {Payment} payment
  */
 export function createPaymentLink(payment) {
+  if (payment.terms?.sweep) return createElement("span", {}, "Sweep");
   const original = { ...payment, source: payment.destination, sender: payment.recipient };
   return createTransferLink(isReturn(payment) ? original : payment);
 }
@@ -35,5 +44,6 @@ export function createPaymentLink(payment) {
 export function createSenderLink({ sender, source, terms }) {
   if (terms?.returnReason === undefined) return createWalletLink(sender, source);
   const title = describeReturnReason(terms.returnReason);
-  return createElement("span", { title }, "Returned by ", createChainLink(source));
+  const label = terms.returnReason === REFUND_REASON ? "Refunded by " : "Returned by ";
+  return createElement("span", { title }, label, createChainLink(source));
 }

@@ -110,7 +110,9 @@ function describeOutput({ source, destination, position, terms }, output) {
   if (destinationHeight) cell.append(" ", createEpochLink(destination, destinationHeight));
   if (receipt) cell.append(`, ${formatPreciseTime(receipt.certificate.checkpoint.timeMs)}`);
   if (stage !== "STAGE_SETTLED" && isChainClosed(destination)) {
-    cell.append(` Chain ${destination} is closed, so no claim can finish unless it is reopened.`);
+    cell.append(
+      ` Chain ${destination} is closed, so no claim can finish unless it is reopened. If it is retired, the amount can be refunded.`,
+    );
   } else if (/MANUAL_CLAIM|BELOW_MINIMUM/.test(waitingFor)) {
     const command = `buttonwood claim --source ${source} --position ${position}`;
     cell.append(" Anyone can run ", createElement("code", {}, command));
@@ -243,6 +245,14 @@ function renderPayments(operation, status, isLocal, sender) {
   return [createSection("Outputs", table)];
 }
 
+/** @param {Responses["GetPayments"]} operation */
+function renderSigningKeys({ signingKeys = [], holderCount = 1 }) {
+  if (signingKeys.length === 0) return [];
+  const items = signingKeys.map((key) => createElement("li", {}, createElement("code", {}, key)));
+  const share = holderCount > 1 ? ` ${signingKeys.length} of ${holderCount} holders` : "";
+  return [createSection(`Signed by${share}`, createElement("ul", {}, ...items))];
+}
+
 /** @param {string} transferId */
 function createHeading(transferId) {
   return createElement("h1", {}, "Transfer ", createElement("code", {}, transferId));
@@ -259,7 +269,7 @@ function createStatusView(transfer, signal) {
   const problems = createProblemView(AbortSignal.any([signal, settlement.signal]), (chain) =>
     awaitedChains.has(chain),
   );
-  const paymentView = createElement("div");
+  const [paymentView, signerView] = [createElement("div"), createElement("div")];
   /** @type {Responses["GetPayments"]} */
   let operation = {};
   const isLocal = () =>
@@ -271,6 +281,7 @@ function createStatusView(transfer, signal) {
     const found = await callApi("GetPayments", transfer, signal);
     await loadListings(found.payments ?? [], signal);
     operation = found;
+    patchChildren(signerView, renderSigningKeys(operation));
     for (const { destination } of found.payments ?? []) awaitedChains.add(destination);
     patchChildren(paymentView, renderPayments(operation, undefined, isLocal(), transfer.sender));
   }
@@ -299,6 +310,7 @@ function createStatusView(transfer, signal) {
     problems,
     view,
     paymentView,
+    signerView,
   ];
 }
 

@@ -34,7 +34,7 @@ export interface Payment {
   amount: string;
   transferId: string;
   reference?: string;
-  terms?: { returnable?: boolean; deadlineMs?: string; returnReason?: string };
+  terms?: { returnable?: boolean; deadlineMs?: string; returnReason?: string; sweep?: boolean };
 }
 
 export type Exit = Payment & { position: string };
@@ -105,6 +105,8 @@ export interface Responses {
     mint?: boolean;
     setsRecords?: boolean;
     setsWalletRules?: boolean;
+    signingKeys?: string[];
+    holderCount?: number;
     newTokenAuthority?: string;
   };
   GetChainRules: {

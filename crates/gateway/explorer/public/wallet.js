@@ -14,7 +14,7 @@ import {
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { createPagedView } from "./loading.js";
-import { createPaymentLink, createSenderLink, isReturn } from "./returns.js";
+import { createPaymentLink, createSenderLink, isRefund, isReturn } from "./returns.js";
 import { createStatementForm } from "./statement.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
@@ -137,6 +137,7 @@ function isSelfTransfer({ selfTransfer = false }) {
 /** @param {NonNullable<Responses["ListHistory"]["entries"]>[number]} entry */
 function describeKind(entry) {
   if (isSelfTransfer(entry)) return "to itself";
+  if (isRefund(entry)) return "refund";
   return isReturn(entry) ? "return" : entry.kind.replace("ENTRY_KIND_", "").toLowerCase();
 }
 

@@ -1,9 +1,17 @@
 // The explorer in Chromium, against a devnet with transfers flowing from chain 0 to chain 1.
 
 import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { type Action, type ClaimMode, generateTransferId } from "@buttonwood/sdk";
+import {
+  type Action,
+  type ClaimMode,
+  ExternalWallet,
+  generateTransferId,
+  type HolderKey,
+  parseWalletKey,
+} from "@buttonwood/sdk";
 import { launchBrowser } from "@buttonwood/test-support/browser";
 import { startDevnet } from "@buttonwood/test-support/devnet";
 import { waitUntil } from "@buttonwood/test-support/wait";
@@ -141,6 +149,33 @@ test("a reference stays text on every page", async (context) => {
     const page = await openPage(context, fragment);
     assert.deepEqual(await readColumn(findSection(page, section), columnNumber), [reference]);
   }
+});
+
+test("a transfer names the holders that have signed it", async (context) => {
+  const pairs = [0, 1, 2].map(() => generateKeyPairSync("ec", { namedCurve: "P-256" }));
+  const holders = pairs.map(({ publicKey }) => {
+    const point = publicKey.export({ type: "spki", format: "der" }).subarray(-65);
+    return parseWalletKey(`p256:${point.toString("hex")}`) as HolderKey;
+  });
+  const wallet = new ExternalWallet(
+    { kind: "threshold", threshold: 2, salt: generateTransferId(), holders },
+    pairs.slice(1).map(
+      ({ privateKey }) =>
+        ({ message }) =>
+          Promise.resolve(sign("sha256", message, privateKey)),
+    ),
+  );
+  const action = { kind: "transfer", recipient: wallet.address, token: "0:0", amount: 1n } as const;
+  await submitAction(0, action);
+  const signed = await client.signAction(wallet, 0, action);
+  await client.submit(signed);
+  const page = await openPage(context, `#/transfer/${signed.operation.transferId}`);
+  const section = findSection(page, "Signed by 2 of 3 holders");
+  await waitForText(section, "p256:");
+  assert.deepEqual(
+    await section.getByRole("listitem").allTextContents(),
+    holders.slice(1).map(({ key }) => `p256:${Buffer.from(key).toString("hex")}`),
+  );
 });
 
 test("amounts are exact", () => {

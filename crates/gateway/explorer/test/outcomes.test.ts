@@ -188,6 +188,14 @@ test("a settled transfer to a closed chain is not shown as unclaimed", async (co
   await submitSearch(page, unclaimedId);
   await waitForText(findSection(page, "Outputs"), "Chain 4 is closed, so no claim can finish");
   assert.equal(await page.getByText("buttonwood claim").count(), 0);
+
+  await devnet.runCommand("operator", "upgrade-chains", "0");
+  await devnet.runCommand("export-retirement", "--chain", "4", "--output-file", "4.retirement");
+  const options = ["--retirement-file", "4.retirement", "--force", "--strand-balances"];
+  await devnet.runCommand("operator", "retire-chain", "4", ...options);
+  await page.goto(`${devnet.explorerUrl}#/wallet/${alice.address}?chain=0`);
+  await page.getByRole("row", { name: "Refunded by" }).getByRole("link").first().click();
+  await waitForText(findSection(page, "Outputs"), "because the destination is retired");
 });
 
 test("a closed chain that is gone is called closed, and a search keeps its advice", async (context) => {

@@ -58,6 +58,7 @@ require_chain! {
     GetWitnessRequest: chain;
     ListBalancesRequest: chain;
     ListCertificatesRequest: chain;
+    ListChainBalancesRequest: chain;
     ListHistoryRequest: chain;
     ListStatementEntriesRequest: chain;
     ListUnclaimedTransfersRequest: chain;
@@ -70,8 +71,10 @@ require_chain! {
     ProveOperationsRequest: source;
 
     // A transfer is the data of both of its chains.
+    FindLastExitsRequest: source | destination;
     GetIncomingExitsRequest: source | destination;
     IsClaimedRequest: source | destination;
+    ListGapsRequest: source | destination;
     ProveCreditsRequest: source | destination;
 }
 
@@ -86,6 +89,7 @@ allow_any_key! {
     MintTokenRequest,
     Operation,
     PackedRequest,
+    RefundRequest,
     SetClaimPolicyRequest,
     SubmitBatchRequest,
     TransferRequest,

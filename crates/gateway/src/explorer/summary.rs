@@ -73,6 +73,9 @@ async fn fetch_summary(gateway: &Gateway) -> Result<Value, String> {
 fn summarize_chain(health: &NetworkHealth, registry: &Registry, chain: &ChainStatus) -> Value {
     let problems = health.list_problems(chain).into_iter();
     let problems = problems.map(|ChainProblem { kind, cause }| match kind {
+        ProblemKind::Paused if registry.is_chain_retired(chain.header.chain) => {
+            json!(["closed", "the operator has retired it"])
+        }
         ProblemKind::Paused if registry.is_chain_closed(chain.header.chain) => {
             json!(["closed", "the operator has closed it"])
         }

@@ -8,8 +8,8 @@ use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
 use crate::limits::MAX_OUTFLOW_LIMITS;
 use crate::{
-    Address, ChainId, NetworkId, OutflowLimit, Registry, RegistryChange, RegistryError,
-    RegistryVersion, SecretKey, Signature, TokenId,
+    Address, ChainId, NetworkId, Operation, OperationError, OutflowLimit, OutputTerms, Registry,
+    RegistryChange, RegistryError, RegistryVersion, SecretKey, Signature, TokenId,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,8 @@ pub struct ChainRules {
     pub outflow_limits: BTreeMap<TokenId, OutflowLimit>,
     /// The last replacement of the token authority, with its version.
     pub authority_replacement: Option<(RegistryVersion, Address)>,
+    /// Of a draining chain.
+    pub successor: Option<ChainId>,
 }
 
 impl ChainRules {
@@ -24,6 +26,13 @@ impl ChainRules {
     pub fn find_new_authority(&self, previous_version: RegistryVersion) -> Option<Address> {
         let (version, authority) = self.authority_replacement?;
         (version > previous_version).then_some(authority)
+    }
+
+    /// Fails for a sweep to another chain than the successor.
+    pub fn check_sweep(&self, operation: &Operation) -> Result<(), OperationError> {
+        let mut swept = operation.get_outputs().iter().filter(|it| it.terms == OutputTerms::Sweep);
+        let other = swept.find(|output| Some(output.destination) != self.successor);
+        other.map_or(Ok(()), |output| Err(OperationError::NotSuccessor(output.destination)))
     }
 }
 
@@ -81,6 +90,7 @@ impl Registry {
                 RegistryChange::ReplaceTokenAuthority { authority, .. } => {
                     rules.authority_replacement = Some((changed, authority));
                 }
+                RegistryChange::SetChainDraining { successor, .. } => rules.successor = successor,
                 _ => unreachable!("rule_versions lists only changes of a chain's rules"),
             }
         }
@@ -118,7 +128,7 @@ impl Registry {
         self.add_rule_version(chain, version)
     }
 
-    fn add_rule_version(
+    pub(super) fn add_rule_version(
         &mut self,
         chain: ChainId,
         version: RegistryVersion,

@@ -77,6 +77,18 @@ pub enum RegistryChange {
         authority: Address,
         chain_signature: Signature,
     },
+    /// While a chain drains, honest chains send it no new exit, and its token authority may sweep its
+    /// wallets to `successor`.
+    SetChainDraining {
+        chain: ChainId,
+        successor: Option<ChainId>,
+        is_draining: bool,
+    },
+    /// Irreversibly makes the latest header of the closed `chain` its last, so that the sources of the
+    /// exits that it has not claimed can refund them.
+    RetireChain {
+        chain: ChainId,
+    },
 }
 
 /// A change, signed by the operator for exactly one version.

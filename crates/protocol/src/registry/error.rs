@@ -21,6 +21,17 @@ pub enum RegistryError {
         "the change needs protocol version 2, to which the operator has not upgraded chain {0}"
     )]
     NotUpgraded(ChainId),
+    #[error("the change needs protocol version 2, to which the operator has upgraded no chain")]
+    NoUpgradedChain,
+    #[error("chain {0} is not closed, so it cannot be retired")]
+    NotClosed(ChainId),
+    #[error("chain {0} is retired, which is irreversible")]
+    Retired(ChainId),
+    #[error(
+        "chain {successor} cannot succeed chain {chain}: only a draining chain has a successor, which is \
+         another chain that is neither closed nor draining"
+    )]
+    InvalidSuccessor { chain: ChainId, successor: ChainId },
     #[error("chain {0} runs other software, and has no token authority")]
     NoTokenAuthority(ChainId),
     #[error(

@@ -5,6 +5,7 @@ mod entry;
 mod error;
 mod fork;
 mod rules;
+mod wind_down;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,8 +17,8 @@ pub use self::entry::{KeyRetirement, RegistryChange, RegistryEntry, RegistryUpda
 pub use self::error::RegistryError;
 use crate::token_listing::TokenList;
 use crate::{
-    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, NodeId, Operation, OperationError,
-    Output, ProtocolVersion, PublicKey, RegistryVersion, TokenId, TokenListing,
+    ChainId, CheckerId, EpochHeader, KeyHolder, NetworkId, NodeId, OperationError, Output,
+    ProtocolVersion, PublicKey, RegistryVersion, SignedOperation, TokenId, TokenListing,
 };
 
 /// A token bucket of exits.
@@ -46,6 +47,10 @@ pub struct ChainRecord {
     pub is_active: bool,
     /// Paused, and not expected back: honest chains send it no new exit.
     pub is_closed: bool,
+    /// It keeps certifying, but honest chains send it no new exit.
+    pub is_draining: bool,
+    /// The version from which on it is closed for good.
+    pub retired_version: Option<RegistryVersion>,
     pub admitted_version: RegistryVersion,
     /// The version from which on it has protocol version 2.
     pub upgraded_version: Option<RegistryVersion>,
@@ -229,13 +234,6 @@ impl Registry {
         self.get_chain(chain).is_some_and(|record| record.is_closed)
     }
 
-    /// A source's own rule. It is no condition of a valid witness.
-    pub fn check_open_destinations(&self, operation: &Operation) -> Result<(), OperationError> {
-        let closed =
-            operation.get_outputs().iter().find(|output| self.is_chain_closed(output.destination));
-        closed.map_or(Ok(()), |output| Err(OperationError::ClosedDestination(output.destination)))
-    }
-
     /// Returns the protocol version that a program needs to read this registry.
     pub fn get_protocol_version(&self) -> ProtocolVersion {
         self.protocol_version
@@ -251,18 +249,22 @@ impl Registry {
             .is_some_and(|it| it <= version)
     }
 
-    /// Checks that `version` upgrades the chain of an `operation` that needs protocol version 2, and
-    /// the destination of each output that needs it.
+    /// Checks that `version` upgrades the chain of an operation that needs protocol version 2, and
+    /// the destination of each output that needs it, and that it allows a sweep.
     pub fn check_upgrades(
         &self,
-        operation: &Operation,
+        SignedOperation { signer, operation, .. }: &SignedOperation,
         version: RegistryVersion,
     ) -> Result<(), OperationError> {
-        if operation.measure_optional_fields() + operation.measure_records() == 0
+        if signer.is_ed25519()
+            && operation.measure_optional_fields() + operation.measure_records() == 0
             && !operation.action.is_chain_rule()
             && operation.get_outputs().iter().all(Output::is_plain)
         {
             return Ok(());
+        }
+        if operation.is_sweep() {
+            self.build_chain_rules(operation.chain, version).check_sweep(operation)?;
         }
         let flagged = operation.get_outputs().iter().filter(|it| !it.is_plain());
         let mut chains = [operation.chain].into_iter().chain(flagged.map(|it| it.destination));

@@ -137,6 +137,7 @@ impl Registry {
                 record.upgraded_version.take_if(|_| !has_replicas);
             }
             RegistryChange::SetChainActive { chain, is_active } => {
+                self.check_not_retired(chain)?;
                 let record = self.get_chain_mut(chain)?;
                 record.is_closed = !record.is_active && !is_active;
                 record.is_active = is_active;
@@ -174,6 +175,10 @@ impl Registry {
                 let replacement = AuthorityReplacement { version, chain, authority };
                 self.replace_token_authority(replacement, chain_signature)?;
             }
+            RegistryChange::SetChainDraining { chain, successor, is_draining } => {
+                self.set_chain_draining((chain, successor), is_draining, version)?;
+            }
+            RegistryChange::RetireChain { chain } => self.retire_chain(chain, version)?,
         }
         Ok(())
     }
@@ -231,6 +236,8 @@ impl Registry {
             quota,
             is_active: true,
             is_closed: false,
+            is_draining: false,
+            retired_version: None,
             admitted_version,
             upgraded_version: (self.genesis_protocol_version >= ProtocolVersion::V2)
                 .then_some(admitted_version),
@@ -300,7 +307,10 @@ impl Registry {
         Ok(())
     }
 
-    fn get_chain_mut(&mut self, chain: ChainId) -> Result<&mut ChainRecord, RegistryError> {
+    pub(super) fn get_chain_mut(
+        &mut self,
+        chain: ChainId,
+    ) -> Result<&mut ChainRecord, RegistryError> {
         self.chains.get_mut(chain.0 as usize).ok_or(RegistryError::UnknownChain(chain))
     }
 }

@@ -274,6 +274,13 @@ mod tests {
         reports
     }
 
+    /// Replicas of different builds and platforms must derive the same id.
+    #[test]
+    fn the_id_of_a_history_is_frozen() {
+        let [report, ..] = start_history([18, 19, 20].map(|index| build_legacy_report(2, index)));
+        assert_eq!(report.state.get_id(), 0x21fb_0454_f850_9284);
+    }
+
     fn list_undone(reports: [&HistoryReport; 3]) -> PerReplica<bool> {
         let reports = reports.map(Clone::clone);
         reports.each_ref().map(|report| report.is_undone(&reports))

@@ -11,11 +11,22 @@ use buttonwood_protocol::{PublicKey, encode};
 use crate::Role;
 use crate::context::ReplicaContext;
 use crate::log::Log;
+use crate::payload::Proposal;
 use crate::peers::Peers;
 use crate::types::LogId;
 
 /// Bounds a probe and its reply.
 const MAX_COMPARED_TERMS: usize = 256;
+const MAX_READ_BYTES: usize = 4 << 20;
+
+/// What the replica with the most recent legacy log keeps between the gate's rounds.
+#[derive(Default)]
+pub(crate) struct LegacyFindings {
+    /// The last key that was searched for, and whether an unflushed entry shows it.
+    key_search: Option<(PublicKey, bool)>,
+    /// See [`LegacyConflict::VoidTail`].
+    void_tail: Option<(u8, LogId)>,
+}
 
 /// What a replica reports of its legacy log.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -28,6 +39,8 @@ pub(crate) struct LegacyLog {
     rotated_key: Option<PublicKey>,
     samples: Vec<(LogId, u32)>,
     pub has_diverged: bool,
+    /// The peer that has to move its data away, and that data's last entry.
+    pub void_tail: Option<(u8, LogId)>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,13 +55,16 @@ pub(crate) enum LegacyConflict {
         "it lacks the last entry {id:?} of replica {peer}, and a recovery may have discarded it"
     )]
     UnprovenTail { peer: u8, id: LogId },
+    /// That peer was deposed or discarded. Raft could mend only the former, so it starts empty.
+    #[error("replica {peer} has yet to move away its data, whose last entry {id:?} is void")]
+    VoidTail { peer: u8, id: LogId },
 }
 
 /// What the rotations of the aggregator's key say about the most recent log. Each recovery is one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RotationEvidence {
     NoRotation,
-    /// Its state has seen the latest key that any replica knows, so it is not a discarded one.
+    /// Its state or an entry shows the latest key that any replica knows, so it is not a discarded one.
     FollowsLastRotation,
     MayPrecedeRecovery,
 }
@@ -69,16 +85,45 @@ async fn find_rotation_evidence(
     match own_key {
         None if peer_keys.is_empty() => RotationEvidence::NoRotation,
         Some(key) if !is_damaged && peer_keys.iter().all(|it| known_keys.contains(it)) => {
+            let known = context.legacy_findings.lock().key_search.filter(|it| it.0 == key);
+            let is_shown = match known {
+                Some((_, is_shown)) => is_shown,
+                None => has_unflushed_key(context, key).await,
+            };
+            context.legacy_findings.lock().key_search = Some((key, is_shown));
             let state = context.state.lock_state().await;
             let check = state.has_seen_aggregator_key(endpoint.get_network_id(), key);
             drop(state);
-            match check.await {
+            match is_shown || check.await {
                 true => RotationEvidence::FollowsLastRotation,
                 false => RotationEvidence::MayPrecedeRecovery,
             }
         }
         _ => RotationEvidence::MayPrecedeRecovery,
     }
+}
+
+/// Returns whether an entry after the flushed state shows the aggregator's `key`.
+async fn has_unflushed_key(context: &ReplicaContext, key: PublicKey) -> bool {
+    let (log, network) = (&context.peers.log, context.peers.endpoint.get_network_id());
+    let [mut index, end_index] =
+        [context.flushed.borrow().id, log.get_last_id()].map(|id| id.map_or(0, |id| id.index + 1));
+    while index < end_index {
+        let entries = log.read_entries(index..end_index, MAX_READ_BYTES).await;
+        let Some(last) = entries.last() else { break };
+        index = last.id.index + 1;
+        let state = context.state.clone();
+        let search = move || {
+            entries.iter().any(|entry| {
+                matches!(entry.payload.to_proposal(), Some(Proposal::Command(command))
+                    if state.shows_aggregator_key(&command, network, key))
+            })
+        };
+        if context.run_blocking(search).await {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns the checksum of each of the entries `ids` that `log` has.
@@ -115,6 +160,7 @@ impl LegacyLog {
             last_id,
             flushed_id,
             has_diverged,
+            void_tail: context.legacy_findings.lock().void_tail,
             has_vote: log.get_vote().is_some(),
             rotated_key: find_rotated_key(&context.peers),
             samples,
@@ -136,7 +182,13 @@ pub(crate) async fn check_legacy_logs(
     }
     let ids = peers.iter().flat_map(|(_, peer)| &peer.samples).map(|(id, _)| *id).collect();
     let own_samples = read_checksums(log, ids).await;
-    compare_logs(log.get_purged_id(), |id| log.contains_entry(id), &own_samples, evidence, peers)
+    let contains_entry = |id| log.contains_entry(id);
+    let result = compare_logs(log.get_purged_id(), contains_entry, &own_samples, evidence, peers);
+    context.legacy_findings.lock().void_tail = match result {
+        Err(LegacyConflict::VoidTail { peer, id }) => Some((peer, id)),
+        _ => None,
+    };
+    result
 }
 
 fn compare_logs(
@@ -169,13 +221,15 @@ fn compare_logs(
         RotationEvidence::FollowsLastRotation => has_entry(id) || may_be_purged(id),
         RotationEvidence::MayPrecedeRecovery => has_entry(id),
     };
-    if let Some((peer, log)) = voters.iter().find(|(_, log)| !is_proven(log.last_id)) {
-        return Err(LegacyConflict::UnprovenTail { peer: *peer, id: log.last_id });
-    }
     let is_continued = |id| has_entry(id) || voters.len() == 1 && may_be_purged(id);
-    match voters.is_empty() || voters.iter().any(|(_, log)| is_continued(log.last_id)) {
-        true => Ok(()),
-        false => Err(LegacyConflict::NoSharedTail),
+    let shares_tail = voters.is_empty() || voters.iter().any(|(_, log)| is_continued(log.last_id));
+    match voters.iter().map(|(peer, log)| (*peer, log.last_id)).find(|(_, id)| !is_proven(*id)) {
+        Some((peer, id)) if shares_tail && evidence == RotationEvidence::FollowsLastRotation => {
+            Err(LegacyConflict::VoidTail { peer, id })
+        }
+        Some((peer, id)) => Err(LegacyConflict::UnprovenTail { peer, id }),
+        None if shares_tail => Ok(()),
+        None => Err(LegacyConflict::NoSharedTail),
     }
 }
 
@@ -210,6 +264,7 @@ mod tests {
             rotated_key: None,
             samples,
             has_diverged: false,
+            void_tail: None,
         }
     }
 
@@ -229,13 +284,19 @@ mod tests {
     }
 
     #[test]
-    fn a_log_from_after_the_last_rotation_continues_a_lagging_peer_but_no_other_tail() {
+    fn a_log_from_after_the_last_rotation_continues_a_lagging_peer_and_voids_another_tail() {
         let compare = |peer| {
             compare_with_evidence(RotationEvidence::FollowsLastRotation, [peer, build_log(3, 30)])
         };
         assert_eq!(compare(build_log(2, 5)), Ok(()));
         let id = LogId { term: 2, index: 25 };
-        assert_eq!(compare(build_log(2, 25)), Err(UnprovenTail { peer: 1, id }));
+        assert_eq!(compare(build_log(2, 25)), Err(VoidTail { peer: 1, id }));
+        // Without a peer that shares its tail, the most recent log may be a restored one.
+        for third in [build_log(2, 25), LegacyLog { has_vote: false, ..build_log(3, 30) }] {
+            let peers = [build_log(2, 25), third];
+            let result = compare_with_evidence(RotationEvidence::FollowsLastRotation, peers);
+            assert_eq!(result, Err(UnprovenTail { peer: 1, id }));
+        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub(crate) use self::decision::{
 };
 pub(crate) use self::fence::{HistoryFence, HistoryGuard};
 pub(crate) use self::file::HistoryFile;
-pub(crate) use self::legacy_log::{LegacyLog, check_legacy_logs};
+pub(crate) use self::legacy_log::{LegacyConflict, LegacyFindings, LegacyLog, check_legacy_logs};
 pub(crate) use self::lineage::History;
 pub(crate) use self::transitions::{
     change_history, may_discard_data, record_catch_up, rename_directory, restart_process,

@@ -149,8 +149,14 @@ pub(super) async fn check_dependencies(
     // aggregator's leader probes without a symptom, and so needs one more.
     let minor_round_count =
         if context.peers.endpoint.get_node_id().get_chain().is_some() { 1 } else { 2 };
-    let still_certifies = most_important <= LeaderDependency::Relayers;
-    let round_count = 1 + u32::from(still_certifies) * minor_round_count + u32::from(is_overloaded);
+    let round_count = match most_important {
+        // No transfer settles meanwhile, so overload adds no round.
+        LeaderDependency::Relayers => 1 + minor_round_count,
+        LeaderDependency::MostRelayers | LeaderDependency::Gateways => {
+            1 + minor_round_count + u32::from(is_overloaded)
+        }
+        _ => 1 + u32::from(is_overloaded),
+    };
     let fault = LeaderFault::MissingDependencies(missing.clone());
     let successor = find_fitter_peer(context, &fault).await?;
     for round in 0..round_count {

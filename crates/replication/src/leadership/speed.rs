@@ -58,6 +58,10 @@ impl HostReport {
         }
     }
 
+    pub fn get_sync_time(self) -> Duration {
+        Duration::from_micros(self.sync_time_us.into())
+    }
+
     /// Returns by how much a wait for a silent process on this host should be lengthened.
     pub fn get_timeout_factor(self) -> f64 {
         let excess_percent = self.stolen_percent.saturating_sub(MAX_HARMLESS_STOLEN_PERCENT);

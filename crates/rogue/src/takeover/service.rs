@@ -153,7 +153,7 @@ impl Chain {
     ) -> Result<OperationReceipt, ApiError> {
         let registry = self.hub.context.registry.get();
         signed.operation.validate(self.hub.chain, registry.get_chain_count())?;
-        if !signed.build_check(registry.get_network()).is_valid() {
+        if signed.verify_signature(registry.get_network()).is_err() {
             return Err(ApiError::new(ErrorCode::InvalidSignature, "the signature is invalid"));
         }
         let (reply, decision) = oneshot::channel();

@@ -6,6 +6,7 @@ use buttonwood_audit::{Auditor, ChainOrigin};
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{Action, Amount, Height, TokenId};
 
+use super::model::list_inflows;
 use super::{Model, Verdict, check_calls, ensure, list_credits};
 
 /// Each credit is a certified exit to that chain, and no exit is credited twice.
@@ -86,8 +87,7 @@ pub(super) fn check_supply(model: &Model) -> Verdict {
             for withdrawal in &epoch.record.witness.input.withdrawals {
                 add_surplus(withdrawal.payment.token, withdrawal.payment.amount, 1);
             }
-            list_credits(epoch)
-                .for_each(|exit| add_surplus(exit.payment.token, exit.payment.amount, -1));
+            list_inflows(epoch).for_each(|(_, token, amount)| add_surplus(token, amount, -1));
             for signed in &epoch.record.operations {
                 if let Action::Issue { operation, .. } = signed.operation.action {
                     let (index, amount) = operation.get_issuance();

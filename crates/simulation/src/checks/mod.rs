@@ -14,7 +14,7 @@ mod time;
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub(crate) use model::{find_exit_epoch, list_claims, list_credits, list_exits};
+pub(crate) use model::{find_exit_epoch, list_claims, list_credits, list_exits, list_refunds};
 
 use self::model::Model;
 use crate::{Call, Outcome};
@@ -42,7 +42,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("never over quota", certificates::check_quota),
     ("limits and authorities bind", chain_rules::check_chain_rules),
     ("one credit a position", ledger::check_credits),
-    ("each exit is credited or returned at most once", returns::check_outcomes),
+    ("each exit is credited, returned or refunded at most once", returns::check_outcomes),
     ("returns and credits follow the wallet rules", returns::check_reasons),
     ("acknowledged claims stay claimed", statuses::check_claim_statuses),
     ("operation statuses move forward", statuses::check_operation_statuses),

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_protocol::{
-    Action, Address, CertifiedEpoch, ChainId, ClaimMode, Exit, Height, Payment, PaymentTerms,
-    Position, RecordKey, Registry, ReturnReason, SignedOperation, TokenId, TransferId, Unaligned,
-    WalletRecord, Withdrawal,
+    Action, Address, Amount, CertifiedEpoch, ChainId, ClaimMode, Exit, Height, OutputTerms,
+    Payment, PaymentTerms, Position, RecordKey, Registry, ReturnReason, SignedOperation, TokenId,
+    TransferId, Unaligned, WalletRecord, Withdrawal,
 };
 
 use crate::{Call, CallStart, Outcome};
@@ -95,6 +95,27 @@ pub(crate) fn list_claims(
 
 pub(crate) fn list_credits(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit> {
     list_claims(epoch).filter(|(_, reason)| reason.is_none()).map(|(exit, _)| exit)
+}
+
+/// Yields the chain's own exits that `epoch` refunds.
+pub(crate) fn list_refunds(epoch: &CertifiedEpoch) -> impl Iterator<Item = Exit> {
+    epoch.record.witness.input.extension.refunds.iter().flat_map(|refund| {
+        refund.exits.sources.iter().flat_map(move |claims| {
+            claims
+                .exits
+                .iter()
+                .map(move |exit| exit.to_exit(claims.source.chain, refund.destination.header.chain))
+        })
+    })
+}
+
+/// Yields the wallet, token and amount of each credit and refund of `epoch`.
+pub(super) fn list_inflows(
+    epoch: &CertifiedEpoch,
+) -> impl Iterator<Item = (Address, TokenId, Amount)> {
+    let credits = list_credits(epoch).map(|exit| (exit.payment.recipient, exit.payment));
+    let refunds = list_refunds(epoch).map(|exit| (exit.payment.sender, exit.payment));
+    credits.chain(refunds).map(|(wallet, payment)| (wallet, payment.token, payment.amount))
 }
 
 /// Lists the heights that the answer to `call` shows to be certified. A credit shows that of its
@@ -187,6 +208,15 @@ impl<'a> Model<'a> {
             for (token, amount) in list_debits(signed) {
                 self.change_balance((chain, signed.compute_sender(), token), height, -amount);
             }
+            for output in
+                signed.operation.get_outputs().iter().filter(|it| it.terms == OutputTerms::Sweep)
+            {
+                self.change_balance(
+                    (chain, output.recipient, output.token),
+                    height,
+                    -(output.amount.0 as i128),
+                );
+            }
             for change in signed.operation.action.get_record_changes() {
                 let id = (chain, signed.compute_sender(), change.key);
                 self.records.entry(id).or_default().push((height, &change.record));
@@ -216,8 +246,9 @@ impl<'a> Model<'a> {
                 continue;
             }
             self.credits.entry((exit.source, exit.position)).or_insert((height, exit));
-            let key = (chain, exit.payment.recipient, exit.payment.token);
-            self.change_balance(key, height, exit.payment.amount.0 as i128);
+        }
+        for (wallet, token, amount) in list_inflows(epoch) {
+            self.change_balance((chain, wallet, token), height, amount.0 as i128);
         }
     }
 
@@ -273,7 +304,8 @@ pub(super) fn list_debits(signed: &SignedOperation) -> BTreeMap<TokenId, i128> {
     {
         debits.insert(token, amount.0 as i128);
     }
-    for output in signed.operation.get_outputs() {
+    for output in signed.operation.get_outputs().iter().filter(|it| it.terms != OutputTerms::Sweep)
+    {
         let debit = debits.entry(output.token).or_default();
         *debit = debit.saturating_add(output.amount.0 as i128);
     }

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use buttonwood_messages::ErrorCode;
+use buttonwood_messages::chain::ChainRequest;
 use buttonwood_protocol::{
     Action, Address, ChainId, Height, ReturnReason, SignedOperation, WalletState,
 };
 
+use super::model::list_refunds;
 use super::{Model, Verdict, check_calls, ensure, list_claims};
 
 /// Promise P8.
@@ -21,7 +23,35 @@ pub(super) fn check_outcomes(model: &Model) -> Verdict {
             "{key:?} is returned, but is not such a returnable exit"
         );
     }
+    let mut refunded = BTreeSet::new();
+    for epoch in model.outcome.epochs.iter().flatten() {
+        for exit in list_refunds(epoch) {
+            let (key, header) = ((exit.source, exit.position), &epoch.certificate.header);
+            ensure!(
+                !claimed.contains(&key) && refunded.insert(key),
+                "{key:?} is refunded, and settled again"
+            );
+            ensure!(
+                model.exits.get(&key) == Some(&exit)
+                    && exit.source == header.chain
+                    && !exit.payment.terms.is_return()
+                    && model.registry.is_chain_retired(exit.destination),
+                "{key:?} is refunded, but is not such a payment to a retired chain"
+            );
+        }
+    }
     check_calls(model, |_, call| {
+        if let (ChainRequest::SubmitRefund(request), Ok(_)) = (&call.request, &call.result) {
+            for exit in
+                request.proof.bundle.iterate_exits().filter(|it| !it.payment.terms.is_return())
+            {
+                let key = (exit.source, exit.position);
+                ensure!(
+                    refunded.contains(&key),
+                    "the refund of {key:?} is acknowledged, but in no epoch"
+                );
+            }
+        }
         for receipt in call.list_claim_receipts() {
             let key = (receipt.exit.source, receipt.exit.position);
             ensure!(!model.returns.contains_key(&key), "{key:?} has a receipt, but is returned");

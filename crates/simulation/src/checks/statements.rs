@@ -6,6 +6,7 @@ use buttonwood_messages::chain::{ChainReply, ChainRequest};
 use buttonwood_messages::statement::{Statement, StatementBalance, StatementScope};
 use buttonwood_protocol::{Action, Address, Amount, CertifiedEpoch, ChainId, Height, TokenId};
 
+use super::model::list_inflows;
 use super::{Model, Verdict, check_calls, ensure, find_exit_epoch, list_credits};
 
 fn get_booking_time_ms(epoch: &CertifiedEpoch) -> u64 {
@@ -43,8 +44,7 @@ pub(super) fn check_booking_times(model: &Model) -> Verdict {
 fn list_changes(epoch: &CertifiedEpoch) -> [Vec<(Address, TokenId)>; 2] {
     let withdrawals = epoch.record.witness.input.withdrawals.iter();
     let mut debits = Vec::from_iter(withdrawals.map(|it| (it.payment.sender, it.payment.token)));
-    let mut credits =
-        Vec::from_iter(list_credits(epoch).map(|it| (it.payment.recipient, it.payment.token)));
+    let mut credits = Vec::from_iter(list_inflows(epoch).map(|(wallet, token, _)| (wallet, token)));
     for signed in &epoch.record.operations {
         match signed.operation.action {
             Action::Transfer { recipient, token, .. }

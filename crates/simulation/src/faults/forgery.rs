@@ -70,12 +70,15 @@ impl FaultInjector<'_> {
                 .call(&request, CALL_TIMEOUT)
                 .await;
         });
+        // A finalization of an upgrade would wait for the end of the partition.
+        self.operator.runs_only_rotations = true;
         self.run_up_to(1_000);
         self.start_rotation(KeyHolder::Aggregator);
         let has_rotated = (0..ROTATION_TIMEOUT_SECONDS).any(|_| {
             self.run_until(1_000, |_| false);
-            !self.operator.is_busy()
+            !self.operator.is_running_command()
         });
+        self.operator.runs_only_rotations = false;
         assert!(
             has_rotated,
             "liveness: the stolen key was not rotated in {ROTATION_TIMEOUT_SECONDS} s"

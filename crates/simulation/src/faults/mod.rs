@@ -4,6 +4,7 @@ mod clocks;
 mod delays;
 mod disks;
 mod forgery;
+mod lying_chain;
 mod object_store;
 mod operator;
 mod partitions;
@@ -21,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::disks::Corruption;
 pub use self::forgery::forge_checkpoint;
+pub use self::lying_chain::ReturnLie;
 use self::operator::OperatorState;
 use self::partitions::Links;
 use crate::configuration::choose;
@@ -88,6 +90,7 @@ pub(crate) struct FaultInjector<'a> {
     /// For each group that has lost a disk, the task that ends when that replica has caught up.
     recoveries: BTreeMap<GroupId, Task<()>>,
     corruptions: Vec<Corruption>,
+    lies: Vec<Task<Option<String>>>,
     /// Each group's last lost disk, unless it is in `last_copies`.
     lost_disks: BTreeMap<GroupId, (NodeId, SimulatedDisk)>,
     /// Each group's last lost disk that may have had the only intact copy of an entry.
@@ -114,6 +117,7 @@ impl<'a> FaultInjector<'a> {
             backups: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             corruptions: Vec::new(),
+            lies: Vec::new(),
             lost_disks: BTreeMap::new(),
             last_copies: BTreeMap::new(),
             operator,
@@ -143,6 +147,9 @@ impl<'a> FaultInjector<'a> {
             if self.cluster.network.configuration.has_object_store && self.random.random_bool(0.4) {
                 self.impair_object_store();
             }
+            if self.cluster.network.configuration.has_returns && self.random.random_bool(0.4) {
+                self.lie_about_returns();
+            }
             let (name, _, inject) = choose(&mut self.random, &faults);
             self.record_fault(name);
             inject(self);
@@ -158,6 +165,9 @@ impl<'a> FaultInjector<'a> {
         self.finish_commands();
         for (group, task) in self.recoveries {
             self.cluster.wait_for_task(&format!("recovering a lost disk of {group}"), task);
+        }
+        for task in self.lies {
+            self.cluster.wait_for_task("answering a lie", task);
         }
         self.clock_faults
     }

@@ -23,6 +23,8 @@ pub(super) struct OperatorState {
     /// The rest of the current change to the registry, whose commands run one after another.
     pub queue: VecDeque<OperatorCommand>,
     running: Option<(OperatorCommand, Task<()>)>,
+    /// While it is set, only a rotation leaves the queue.
+    pub runs_only_rotations: bool,
     /// Checkers are removed in order of id.
     removed_checker_count: u16,
     /// The key of the latest rotation of the aggregator's key.
@@ -30,7 +32,7 @@ pub(super) struct OperatorState {
 }
 
 impl OperatorState {
-    fn is_running_command(&self) -> bool {
+    pub fn is_running_command(&self) -> bool {
         self.running.as_ref().is_some_and(|(_, task)| !task.is_finished())
     }
 
@@ -41,8 +43,13 @@ impl OperatorState {
 
 impl FaultInjector<'_> {
     pub(super) fn start_next_command(&mut self) {
+        let OperatorState { queue, runs_only_rotations, .. } = &self.operator;
+        let may_start = |command: &OperatorCommand| {
+            !runs_only_rotations || matches!(command, OperatorCommand::RotateKey { .. })
+        };
         if !self.operator.is_running_command()
-            && let Some(command) = self.operator.queue.pop_front()
+            && let Some(index) = queue.iter().position(may_start)
+            && let Some(command) = self.operator.queue.remove(index)
         {
             self.operator.running = Some((command.clone(), self.start_command(command)));
         }

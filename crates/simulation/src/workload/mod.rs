@@ -32,6 +32,7 @@ struct Knowledge {
     exits: Vec<(Exit, Height)>,
     acknowledged_claims: Vec<Exit>,
     has_sent_burst: bool,
+    has_sent_spam: bool,
 }
 
 #[derive(Clone)]

@@ -28,8 +28,10 @@ impl Generator {
         let pay = async |max_delay_ms| {
             let action = Action::Withdraw { outputs: vec![self.draw_output(chain)] };
             let operation = client.sign_action(chain, WALLET_INDEX, u64::MAX, action).operation;
-            let signed = Operation { guard: Some(RecordGuard { key, run_id }.into()), ..operation }
-                .sign(client.network.id, &client.network.wallet_keys[WALLET_INDEX]);
+            let guarded =
+                Operation { guard: Some(RecordGuard { key, run_id }.into()), ..operation };
+            let signed =
+                client.network.wallet_keys[WALLET_INDEX].sign_operation(client.network.id, guarded);
             self.sleep_up_to(max_delay_ms).await;
             self.knowledge.lock().operations.push(signed.clone());
             self.transfer(vec![signed]).await;

@@ -34,7 +34,7 @@ impl Generator {
             let operation = Operation { valid_until_ms, ..signed.operation.clone() };
             self.sleep_up_to(MAX_REPEAT_DELAY_MS).await;
             self.transfer(vec![
-                operation.sign(network.id, &network.wallet_keys[POOR_WALLET_INDEX]),
+                network.wallet_keys[POOR_WALLET_INDEX].sign_operation(network.id, operation),
             ])
             .await;
         });

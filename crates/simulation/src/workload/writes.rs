@@ -36,6 +36,9 @@ impl Generator {
         {
             return self.send_burst(chain).await;
         }
+        if self.may_spam() && !std::mem::replace(&mut self.knowledge.lock().has_sent_spam, true) {
+            return self.spam_blocked_wallet(chain).await;
+        }
         if self.client.network.configuration.has_returns && self.draw_one_in(6) {
             return self.change_wallet_rule(chain).await;
         }
@@ -95,7 +98,8 @@ impl Generator {
                 let index = network.wallets.iter().position(|wallet| *wallet == sender);
                 let key = &network.wallet_keys[index.expect("the sender is a known wallet")];
                 let action = Action::Withdraw { outputs: vec![self.draw_output(chain)] };
-                let conflict = Operation { action, ..first.operation }.sign(network.id, key);
+                let conflict =
+                    key.sign_operation(network.id, Operation { action, ..first.operation });
                 self.transfer(vec![conflict]).await;
             }
             _ => {}

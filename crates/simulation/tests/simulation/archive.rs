@@ -6,14 +6,16 @@ use std::time::Duration;
 use buttonwood_archiver::ArchiveReader;
 use buttonwood_deployment::fetch_archive_status;
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
-use buttonwood_runtime::simulation::ObjectStoreFault;
+use buttonwood_replication::get_replica_status;
+use buttonwood_runtime::simulation::{Failure, ObjectStoreFault};
 use buttonwood_simulation::{Cluster, Configuration, Counters, Workload, run_seed};
 use buttonwood_transport::testing::list_replicas;
 
 #[test]
 fn each_disaster_after_random_faults_keeps_every_invariant() {
     let mut totals = Counters::default();
-    for seed in 0..10 {
+    // In the last seed, the store damaged one group's entries in an object whose catalog stayed readable.
+    for seed in (0..10).chain([3_000_500]) {
         println!("seed {seed}");
         for (name, count) in run_seed(Configuration::draw(seed).with_archiver()).counters.0 {
             totals.add_count(name, count);
@@ -98,4 +100,33 @@ fn an_archiver_that_cannot_read_the_catalog_does_not_replace_it() {
     cluster.simulation.set_paused(cluster.get_machine(NodeId::Archiver), true);
     cluster.object_store.set_fault(None);
     assert_eq!(count_readable_groups(&mut cluster), 3);
+}
+
+#[test]
+fn the_aggregator_of_a_surviving_disk_does_not_flush_its_last_checkpoints() {
+    // These cover each phase of the delay of 2 s.
+    [10_000, 10_500, 11_000, 11_500, 12_000].into_iter().for_each(check_flush_after_site_loss);
+}
+
+fn check_flush_after_site_loss(warm_up_ms: u64) {
+    let mut configuration = Configuration::new(4);
+    let settings = &mut configuration.aggregator.replication;
+    (settings.flush_interval_bytes, settings.min_flush_interval_ms) = (2_048, 0);
+    let mut cluster = Cluster::start(configuration);
+    let _workload = Workload::start(&cluster);
+    let replicas = list_replicas(GroupId::Aggregator);
+    let (lost_machines, survivor) = (cluster.list_machines(&replicas[..2]), replicas[2]);
+    let run_and_get_status = |cluster: &mut Cluster, duration_ms| {
+        cluster.simulation.run_for(Duration::from_millis(duration_ms));
+        cluster.run_as_operator("the survivor's status", move |client| async move {
+            get_replica_status(&client.endpoint, survivor).await.unwrap()
+        })
+    };
+    let earlier_index = run_and_get_status(&mut cluster, warm_up_ms).last_log_index;
+    run_and_get_status(&mut cluster, 1_500);
+    lost_machines
+        .into_iter()
+        .for_each(|it| cluster.simulation.fail_machine(it, Failure::PowerLoss));
+    let flushed_index = run_and_get_status(&mut cluster, 5_000).flushed_index;
+    assert!(flushed_index.is_some() && flushed_index <= earlier_index, "{flushed_index:?}");
 }

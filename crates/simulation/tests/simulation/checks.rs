@@ -110,7 +110,7 @@ fn break_invariant(invariant: &str, outcome: &mut Outcome) {
             let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
             epoch.record.witness.input.claims.extend_from_within(..1);
         }
-        "each exit is credited or returned at most once" => {
+        "each exit is credited, returned or refunded at most once" => {
             let epoch = find_epoch(outcome, |epoch| epoch.certificate.header.claim_count > 0);
             let input = &mut epoch.record.witness.input;
             let claim_index = epoch.certificate.header.claim_count;

@@ -5,11 +5,14 @@ use std::collections::BTreeSet;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{SetClaimPolicy, SubmitClaim, SubmitOperations};
+use buttonwood_messages::signed_answers::{
+    ConfirmOperation, ConfirmedOutcome, MAX_REFUSAL_EXTENSION_MS,
+};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimBundle, ClaimMode, ClaimPolicy, GroupId, NodeId, Operation,
-    PolicyUpdate, Quota, RegistryChange, RegistryVersion, SignedOperation, TokenId, TokenOperation,
-    VersionedPolicy,
+    Action, Amount, AnswerNonce, ChainId, ClaimBundle, ClaimMode, ClaimPolicy, GroupId, NodeId,
+    Operation, PolicyUpdate, Quota, RegistryChange, RegistryVersion, SignedOperation, TokenId,
+    TokenOperation, VersionedPolicy, encode,
 };
 use buttonwood_runtime::simulation::Failure;
 use buttonwood_simulation::{Cluster, Configuration, Target, settle_transfers};
@@ -108,11 +111,57 @@ fn a_refusal_becomes_an_expiry_once_its_time_has_passed() {
     assert_eq!(codes, [Some(ErrorCode::InsufficientBalance), Some(ErrorCode::Expired)]);
 }
 
+/// Returns the signed final error of `signed`, or `None` for a receipt.
+fn confirm_operation(
+    cluster: &mut Cluster,
+    signed: &SignedOperation,
+    refuse_until_ms: u64,
+) -> Option<ErrorCode> {
+    let (encoded, nonce) = (encode(signed).into(), AnswerNonce([0; 16]));
+    let call = ConfirmOperation { encoded, refuse_until_ms, nonce };
+    cluster.run_as_operator("confirming", |client| async move {
+        match client.retry_call(SOURCE, call).await.unwrap() {
+            ConfirmedOutcome::Executed(_) => None,
+            ConfirmedOutcome::Refused(error, _) => Some(error.code),
+        }
+    })
+}
+
+#[test]
+fn a_confirmation_extends_a_new_recorded_or_expired_refusal_up_to_the_limit() {
+    use ErrorCode::{Expired, InsufficientBalance};
+    for (is_recorded, wait_seconds, code) in
+        [(false, 0, InsufficientBalance), (true, 0, InsufficientBalance), (false, 30, Expired)]
+    {
+        let cluster = &mut Cluster::start(Configuration::new(2));
+        let [payment, ..] = &sign_token_operations(cluster, 20_000);
+        if is_recorded {
+            assert_eq!(submit_operation(cluster, payment), Some(code));
+        }
+        cluster.simulation.run_for(wait_seconds * SECOND);
+        assert_eq!(confirm_operation(cluster, payment, u64::MAX), Some(code));
+        // A shorter extension must not replace it.
+        let refuse_until_ms = payment.operation.valid_until_ms + 60_000;
+        assert_eq!(confirm_operation(cluster, payment, refuse_until_ms), Some(code));
+        let [.., creation] = &sign_token_operations(cluster, 20_000);
+        assert_eq!(confirm_operation(cluster, creation, u64::MAX), None);
+
+        let sequencer = cluster.wait_for_leader(GROUP);
+        cluster.simulation.fail_machine(cluster.get_machine(sequencer), Failure::PowerLoss);
+        let [covered, later] = [0, 1].map(|excess_ms| {
+            sign_again(cluster, payment, MAX_REFUSAL_EXTENSION_MS as i64 + excess_ms)
+        });
+        assert_eq!(submit_operation(cluster, &covered), Some(code));
+        assert_eq!(submit_operation(cluster, &later), None);
+        assert_eq!(confirm_operation(cluster, payment, u64::MAX), None);
+    }
+}
+
 #[test]
 fn an_invalid_signature_does_not_block_the_transfer_id() {
     let cluster = &mut Cluster::start(Configuration::new(3));
     let [payment, _, creation] = &sign_token_operations(cluster, 600_000);
-    let forged = SignedOperation { signature: creation.signature, ..payment.clone() };
+    let forged = SignedOperation { signature: creation.signature.clone(), ..payment.clone() };
     assert_eq!(submit_operation(cluster, &forged), Some(ErrorCode::InvalidSignature));
     assert_eq!(submit_operation(cluster, creation), None);
     assert_eq!(submit_operation(cluster, payment), None);

@@ -27,7 +27,7 @@ const FLOOD_CALL_COUNT: usize = 70_000;
 
 /// Sends `requests` to the sequencer of `chain` all at once, as one client, and returns the error of
 /// each call and of each operation. All clients call from one node, as those of a gateway do.
-fn start_flood(
+pub fn start_flood(
     cluster: &mut Cluster,
     chain: ChainId,
     requests: Vec<ChainRequest>,

@@ -8,11 +8,13 @@ use buttonwood_messages::credit_waits::{WaitForCredits, WaitOutcome};
 use buttonwood_protocol::limits::{MAX_WITHDRAWAL_OUTPUTS, MIN_LIFETIME_SECONDS};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, ClaimPolicy, Exit, GroupId, OperationReceipt, Output,
-    OutputTerms, PolicyUpdate, Quota, ReturnReason, VersionedPolicy, WalletState,
+    Action, Amount, ChainId, ClaimMode, ClaimPolicy, EpochError, Exit, GroupId, OperationReceipt,
+    Output, OutputTerms, PolicyUpdate, Quota, ReturnReason, VersionedPolicy, WalletState,
 };
 use buttonwood_runtime::simulation::Failure;
-use buttonwood_simulation::{Client, Cluster, Configuration, Outcome, get_token, run_seed};
+use buttonwood_simulation::{
+    Client, Cluster, Configuration, Outcome, ReturnLie, get_token, run_seed,
+};
 use buttonwood_transport::testing::list_replicas;
 use tokio::time::Instant;
 
@@ -225,6 +227,36 @@ fn postponed_returns_outlast_the_power_loss_of_both_chains_and_take_no_quota() {
     assert_eq!(list_return_times_ms(&settle_and_check(cluster), DESTINATION).len(), SPAM_COUNT);
 }
 
+#[test]
+fn the_hub_refuses_each_lie_about_returns_for_its_own_cause() {
+    let cluster = &mut Cluster::start(Configuration::new(5));
+    cluster.run_as_operator("settling exits", |client| async move {
+        block_wallet(&client, DESTINATION, BLOCKED_WALLET).await;
+        let lifetime = OutputTerms::Lifetime { seconds: MIN_LIFETIME_SECONDS };
+        let mut outputs = [OutputTerms::Returnable, OutputTerms::Final, lifetime]
+            .map(|terms| build_output(&client, terms));
+        outputs[0].recipient = client.get_wallet(BLOCKED_WALLET);
+        for exit in withdraw(&client, outputs.into()).await.get_exits() {
+            wait_for_outcome(&client, *exit).await;
+        }
+    });
+    for lie in ReturnLie::ALL {
+        let expected = match lie {
+            ReturnLie::ReturnFinalExit => EpochError::NotReturnable { claim_index: 1 }.to_string(),
+            ReturnLie::ReturnTwice => EpochError::ReturnOrder.to_string(),
+            ReturnLie::ExpireEarly => EpochError::NotExpired { claim_index: 0 }.to_string(),
+            ReturnLie::CreditExpiredExit => "is credited after its deadline".to_owned(),
+            ReturnLie::RedirectReturn => "not included in epoch".to_owned(),
+            ReturnLie::ForgeReturn => EpochError::ForgedReturn.to_string(),
+            ReturnLie::RepeatWithOtherOutcome => "not all unclaimed".to_owned(),
+            ReturnLie::EquivocateOutcome => "height".to_owned(),
+        };
+        let refusal = cluster.wait_for_task("lying", cluster.start_lie(DESTINATION, lie));
+        assert!(refusal.as_ref().is_some_and(|it| it.contains(&expected)), "{lie:?}: {refusal:?}");
+    }
+    assert_eq!(list_return_times_ms(&settle_and_check(cluster), DESTINATION).len(), 1);
+}
+
 fn run_seeds(seeds: std::ops::Range<u64>, modify: fn(Configuration) -> Configuration) {
     let reports = Vec::from_iter(seeds.map(|seed| {
         println!("seed {seed}");
@@ -233,6 +265,8 @@ fn run_seeds(seeds: std::ops::Range<u64>, modify: fn(Configuration) -> Configura
     for name in ["run: returns", "error: TRANSFER_RETURNED"] {
         assert!(reports.iter().any(|report| report.counters.get_count(name) > 0), "no {name}");
     }
+    let mut names = reports.iter().flat_map(|report| report.counters.0.keys());
+    assert!(names.any(|name| name.starts_with("refused lie")), "no lie was answered");
 }
 
 #[test]

@@ -355,3 +355,30 @@ fn a_chain_without_the_aggregator_serves_no_certificate_without_its_proof() {
         Err(error) => assert!(error.is_retriable(), "{error}"),
     }
 }
+
+/// `rotate-key --force` can commit a rotation that no gateway has heard of.
+#[test]
+fn after_an_unannounced_rotation_no_certificate_verifies_without_its_proof() {
+    let mut cluster = Cluster::start(Configuration::new(21));
+    let height = Some(create_bundle(&mut cluster).source.height);
+    rotate_key(&mut cluster);
+    let [during_outage, after_outage] = [true, false].map(|is_paused| {
+        for machine in cluster.list_machines(&list_replicas(GroupId::Aggregator)) {
+            cluster.simulation.set_paused(machine, is_paused);
+        }
+        cluster.simulation.run_for(2 * HISTORY_LEASE_DURATION);
+        cluster.run_as_operator("reading a certificate", move |client| async move {
+            client.call_chain(SOURCE, Target::Leader, GetCertificate { height }).await
+        })
+    });
+    let registry = build_registry(&settle_and_check(&mut cluster));
+    let cache = CheckpointCache::default();
+    after_outage.unwrap().verify(&registry, &cache).unwrap();
+    match during_outage {
+        Ok(certificate) => {
+            let has_proof = !certificate.inclusion.retirement_proof.is_empty();
+            assert_eq!(certificate.verify(&registry, &cache).is_ok(), has_proof);
+        }
+        Err(error) => assert!(error.is_retriable(), "{error}"),
+    }
+}

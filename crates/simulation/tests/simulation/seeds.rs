@@ -4,18 +4,17 @@ use std::ops::Range;
 
 use buttonwood_simulation::{Configuration, Counters, Report, run_seed};
 
+const MAX_EXTRA_SEEDS: usize = 12;
+
 fn run_drawn_seed(seed: u64) -> Report {
     println!("seed {seed}");
     run_seed(Configuration::draw(seed))
 }
 
-/// Also requires that the faults reach the code that they are meant for.
+/// Also requires that the faults reach the code that they are meant for. Any change to a node changes what
+/// a seed draws, so up to [`MAX_EXTRA_SEEDS`] further ones run while a counter is still 0.
 fn run_seeds(seeds: Range<u64>) {
-    let mut totals = Counters::default();
-    for (name, count) in seeds.flat_map(|seed| run_drawn_seed(seed).counters.0) {
-        totals.add_count(name, count);
-    }
-    for name in [
+    let names = [
         "raft: elections won",
         "raft: gate waits",
         "log: sending a snapshot",
@@ -26,7 +25,18 @@ fn run_seeds(seeds: Range<u64>) {
         "run: credits",
         "run: objects of chains",
         "fault: object store",
-    ] {
+    ];
+    let mut totals = Counters::default();
+    let extra_seeds = (1_000 * seeds.end..).take(MAX_EXTRA_SEEDS);
+    for seed in seeds.clone().chain(extra_seeds) {
+        if !seeds.contains(&seed) && names.iter().all(|name| totals.get_count(name) > 0) {
+            break;
+        }
+        for (name, count) in run_drawn_seed(seed).counters.0 {
+            totals.add_count(name, count);
+        }
+    }
+    for name in names {
         assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
     }
 }

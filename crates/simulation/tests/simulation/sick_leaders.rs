@@ -1,16 +1,20 @@
 //! Failures of one machine that must cost no chain its deadline, with no operator action.
 
 use buttonwood_chain::EpochCadence;
-use buttonwood_protocol::{
-    ChainId, ClaimMode, GroupId, NodeId, RegistryChange, RegistryVersion, TokenId, TokenListing,
+use buttonwood_messages::chain::{
+    CALL_TIMEOUT, ChainService, ClientId, ClientRequest, SubmitOperations,
 };
+use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, NodeId, Output};
+use buttonwood_runtime::HostLoad;
 use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
 use buttonwood_simulation::{Cluster, Configuration, Task, Workload};
+use buttonwood_transport::GroupClient;
 use buttonwood_transport::testing::list_replicas;
 
 use crate::support::*;
 
 const GROUPS: [GroupId; 2] = [GroupId::Chain(SOURCE), GroupId::Aggregator];
+const RELAYERS: [NodeId; 2] = [NodeId::Relayer(0), NodeId::Relayer(1)];
 const DEADLINE_SECONDS: u32 = 10;
 /// Long enough for leadership to return to a preferred replica.
 const FAULT_SECONDS: u32 = 35;
@@ -120,14 +124,21 @@ fn cut_leader_off_before(
     assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
 }
 
-/// Its certificates come through a checker, so it needs the aggregator only for the registry.
+/// Certificates and new registry entries come through a checker. Only the aggregator can confirm that a
+/// registry is the latest, which the refusal of an unknown destination needs.
 #[test]
 fn a_sequencer_that_alone_cannot_reach_the_aggregator_hands_over() {
     let is_aggregator = |node: &NodeId| node.get_group() == Some(GroupId::Aggregator);
     cut_leader_off_before(GroupId::Chain(SOURCE), is_aggregator, |cluster| {
-        cluster.run_as_operator("listing a token", |client| async move {
-            let listing = TokenListing::new_indivisible(TokenId { issuer: SOURCE, index: 1 });
-            client.update_registry(RegistryVersion(1), RegistryChange::ListToken(listing)).await;
+        cluster.spawn_task(GATEWAY, |client| async move {
+            let output = sign_withdrawal(&client, 1, ClaimMode::Manual).operation.get_outputs()[0];
+            let outputs = vec![Output { destination: ChainId(99), ..output }];
+            let signed = client.sign_action(SOURCE, 0, u64::MAX, Action::Withdraw { outputs });
+            let call = SubmitOperations { operations: vec![signed] };
+            // The checks have no rule for this refusal, so the call is not recorded.
+            let request = ClientRequest { client: ClientId(0), request: call.into() };
+            let chain = GroupClient::<ChainService>::new(&client.endpoint, GroupId::Chain(SOURCE));
+            _ = chain.call(&request, CALL_TIMEOUT).await;
         });
     });
 }
@@ -287,6 +298,52 @@ fn a_transfer_meets_its_deadline_from_the_moment_that_a_sequencer_loses_the_rela
         cut_links(&mut cluster, &[leader], &relayers);
         assert_transfer_settles(&mut cluster);
         assert_ne!(cluster.wait_for_leader(GroupId::Chain(chain)), leader);
+    }
+}
+
+/// Makes every node wait for a CPU for so long that its host counts as overloaded.
+fn overload_hosts(cluster: &mut Cluster) {
+    let cpu_delay = SECOND / 250;
+    for machine in cluster.list_machines(&cluster.list_servers()) {
+        cluster.simulation.set_cpu_delay(machine, cpu_delay);
+        let load = HostLoad { cpu_delay, cores: 4.0, ..HostLoad::default() };
+        cluster.simulation.set_host_load(machine, load);
+    }
+}
+
+#[test]
+fn a_sequencer_on_an_overloaded_host_hands_over_well_within_the_deadline_without_the_relayers() {
+    let mut cluster = start_cluster();
+    measure_withdrawal_ms(&mut cluster, 1);
+    overload_hosts(&mut cluster);
+    cluster.simulation.run_for(SECOND);
+    let group = GroupId::Chain(SOURCE);
+    let leader = cluster.wait_for_leader(group);
+    cut_links(&mut cluster, &[leader], &RELAYERS);
+    measure_withdrawal_ms(&mut cluster, 1);
+    cluster.simulation.run_for(7 * SECOND);
+    assert_ne!(cluster.find_leader(group), Some(leader));
+}
+
+/// The relayers answer in short bursts, to every replica alike.
+#[test]
+fn starved_relayers_move_no_sequencer() {
+    let mut cluster = start_cluster();
+    overload_hosts(&mut cluster);
+    let (groups, relayers) = (cluster.list_groups(), cluster.list_machines(&RELAYERS));
+    let list_leaders =
+        |cluster: &Cluster| Vec::from_iter(groups.iter().map(|it| cluster.find_leader(*it)));
+    let leaders = list_leaders(&cluster);
+    for _ in 0..40 {
+        for (is_paused, range_ms) in [(true, 1_000..=8_000), (false, 20..=200)] {
+            relayers.iter().for_each(|relayer| cluster.simulation.set_paused(*relayer, is_paused));
+            if is_paused {
+                measure_withdrawal_ms(&mut cluster, 1);
+            }
+            let duration_ms = cluster.simulation.draw_random(range_ms);
+            cluster.simulation.run_for(std::time::Duration::from_millis(duration_ms));
+            assert_eq!(list_leaders(&cluster), leaders);
+        }
     }
 }
 

@@ -66,6 +66,19 @@ fn a_network_whose_disks_are_all_slow_certifies_epochs() {
     ]);
 }
 
+/// Each sync outlasts the usual timeout of an append, and a commit that of a call to the aggregator.
+#[test]
+fn an_aggregator_whose_every_sync_takes_seconds_commits_within_two_of_them() {
+    const SYNC_MS: u64 = 4_000;
+    let mut cluster = Cluster::start(Configuration::new(1));
+    set_sync_ms(&mut cluster, &[GroupId::Aggregator], SYNC_MS..=SYNC_MS);
+    cluster.simulation.run_for(15 * SECOND);
+    force_election(&mut cluster, GroupId::Chain(SOURCE));
+    // The new sequencer's view, the epochs that it inherits, and the withdrawal each take a commit.
+    let duration_ms = measure_withdrawal_ms(&mut cluster, 1);
+    assert!(duration_ms < 8 * SYNC_MS, "a withdrawal took {duration_ms} ms");
+}
+
 /// Starts a network in which the first `slow_count` checkers, which `SOURCE` prefers, answer pings
 /// but delay each large witness by `delay_ms`.
 fn start_with_slow_checkers(

@@ -11,12 +11,13 @@ use buttonwood_messages::chain::{
 };
 use buttonwood_messages::credit_waits::WaitForCredits;
 use buttonwood_protocol::{
-    Action, Amount, ClaimMode, GroupId, OperationReceipt, SignedOperation, decode, encode,
+    Action, Amount, ClaimMode, GroupId, NodeId, OperationReceipt, SignedOperation, decode, encode,
 };
 use buttonwood_runtime::simulation::Failure;
 use buttonwood_simulation::{Client, Cluster, Configuration, Outcome, Target, Task, get_token};
 use buttonwood_transport::GroupClient;
 use buttonwood_transport::testing::list_replicas;
+use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -188,6 +189,58 @@ fn a_call_that_expires_midway_executes_a_prefix_and_an_admitted_one_never_expire
     for (operations, receipt_count) in calls {
         let first_expired = operations.get(receipt_count..=receipt_count).unwrap_or_default();
         assert_eq!(count_operations(&outcome, first_expired), 0);
+    }
+}
+
+/// Repeats one call until each of its withdrawals has its own receipt. Those of each attempt must be in order.
+async fn repeat_withdrawals(client: &Client, target: Target, count: usize) {
+    let sign_operation = |_| sign_withdrawal(client, 1, ClaimMode::Automatic);
+    let call = SubmitOperations { operations: (0..count).map(sign_operation).collect() };
+    loop {
+        let results = client.call_chain(SOURCE, target, call.clone()).await;
+        let results = results.unwrap_or_else(|error| vec![Err(error); count]);
+        for (signed, result) in call.operations.iter().zip(&results) {
+            let is_right =
+                result.as_ref().map_or_else(ApiError::is_retriable, |it| it.is_for(signed));
+            assert!(is_right, "{result:?}");
+        }
+        assert!(results.iter().flatten().map(|it| it.get_exits()[0].position).is_sorted());
+        if results.iter().all(Result::is_ok) {
+            return;
+        }
+        tokio::time::sleep(SECOND / 4).await;
+    }
+}
+
+/// A gateway merges the calls of one client that wait for the same batch, and gives them the latest deadline.
+#[test]
+fn merged_calls_with_different_timeouts_execute_once_and_in_order_across_a_failover() {
+    for seed in 0..3 {
+        let configuration = Configuration { has_trusted_proxy: true, ..Configuration::new(seed) };
+        let cluster = &mut Cluster::start(configuration);
+        let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+        let calls = cluster.spawn_task(NodeId::Operator, |client| async move {
+            let client = client.with_forwarded_address("192.0.2.1");
+            let calls = (0..400).map(async |index: usize| {
+                tokio::time::sleep(Duration::from_millis(index as u64)).await;
+                let target = match index % 3 {
+                    0 => Target::WaitingGateway { timeout_ms: 100 },
+                    _ => Target::Gateway,
+                };
+                repeat_withdrawals(&client, target, 2 + index % 5).await
+            });
+            join_all(calls).await;
+        });
+        let crash_time_ms = cluster.simulation.draw_random(100..=300);
+        cluster.simulation.run_for(Duration::from_millis(crash_time_ms));
+        let machine = cluster.get_machine(leader);
+        cluster.simulation.fail_machine(machine, Failure::PowerLoss);
+        cluster.restart_machine(machine);
+        cluster.wait_for_task("ending the calls", calls);
+        let outcome = settle_and_check(cluster);
+        let epochs = outcome.epochs[SOURCE.0 as usize].iter();
+        let operation_count: usize = epochs.map(|epoch| epoch.record.operations.len()).sum();
+        assert_eq!(operation_count, 1_600, "seed {seed}");
     }
 }
 

@@ -21,7 +21,12 @@ import {
 } from "./values.js";
 
 const answerCoder = createEnumCoder({
-  refusal: struct({ operation: bytes(U32LE), code: string(U32LE), message: string(U32LE) }),
+  refusal: struct({
+    operation: bytes(U32LE),
+    refuseUntilMs: U64LE,
+    code: string(U32LE),
+    message: string(U32LE),
+  }),
   balances: struct({
     wallets: createListCoder(addressCoder),
     token: optional(bool, tokenCoder),

@@ -4,6 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { U64LE } from "micro-packed";
+import { ReturnReason } from "../proto.js";
 import {
   type EpochHeader,
   type Exit,
@@ -14,10 +15,11 @@ import {
   operationContentCoder,
   recordGuardCoder,
   type SignedOperation,
-  type WalletKey,
-  walletKeyCoder,
 } from "./schema.js";
 import { encodeUntrusted, encodeValue, formatAddress } from "./values.js";
+import { type WalletKey, walletKeyCoder } from "./wallet-keys.js";
+
+const RETURN_SENDER = formatAddress(new Uint8Array(20));
 
 export const Domain = {
   logLeaf: 0x00,
@@ -75,6 +77,19 @@ export function hashReturnedClaim(exit: Exit, reason: number): Uint8Array {
   return hashLeaf(Domain.returnedClaim, exitCoder.encode(exit), Uint8Array.of(reason));
 }
 
+/** Returns the leaf of the credit with which the source of `exit` refunds it. */
+export function hashRefund(exit: Exit): Uint8Array {
+  const { sender, token, amount, transferId, reference } = exit.payment;
+  const returnOf = { position: exit.position, reason: ReturnReason.RETIRED_DESTINATION };
+  const fields = { token, amount, transferId, reference, returnOf };
+  const payment = { ...fields, sender: RETURN_SENDER, recipient: sender };
+  return hashExit({
+    ...exit,
+    destination: exit.source,
+    payment: { ...payment, claimMode: "automatic" },
+  });
+}
+
 export function hashHeader(header: EpochHeader): Uint8Array {
   const stateHash = hashParts(Domain.headerState, encodeUntrusted(headerStateCoder, header));
   return hashParts(Domain.header, encodeUntrusted(exitSummaryCoder, { ...header, stateHash }));
@@ -100,8 +115,12 @@ function encodeGuard({ guard }: Operation): Uint8Array {
 }
 
 /** Returns the 64 bytes that stand for a signature and its guard in `authorizations_hash`. */
-export function computeCommittedSignature({ operation, signature }: SignedOperation): Uint8Array {
-  if (operation.guard === undefined) return signature;
+export function computeCommittedSignature({
+  signer,
+  operation,
+  signature,
+}: SignedOperation): Uint8Array {
+  if (operation.guard === undefined && signer.kind === "ed25519") return signature;
   const hash = hashParts(Domain.extendedAuthorization, encodeGuard(operation), signature);
   return concatBytes(hash, new Uint8Array(hash.length));
 }

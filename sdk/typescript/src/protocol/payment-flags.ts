@@ -11,6 +11,7 @@ const DEADLINE_FLAG = 2;
 const REFERENCE_FLAG = 4;
 const RETURNABLE_FLAG = 8;
 const RETURN_FLAG = 16;
+const SWEEP_FLAG = 32;
 /** An unpaired surrogate has no UTF-8 form. */
 const NON_TEXT_PATTERN = /[\p{Cc}\p{Cs}\u2028\u2029\ufffe\uffff]/u;
 
@@ -47,14 +48,18 @@ export interface OutputTerms {
   returnable?: boolean | undefined;
   /** It is returned unless it is credited this long after its debit. At least 120, with `returnable`. */
   lifetimeSeconds?: number | undefined;
+  /** The token authority of a draining chain pays it from the recipient's own wallet, to the successor. */
+  sweep?: true | undefined;
 }
 
 export interface PaymentTerms {
   returnable?: boolean | undefined;
   /** The last header timestamp at which the destination may credit it. */
   deadlineMs?: bigint | undefined;
-  /** Only for a return: it gives back the exit at `position` of its own destination. */
+  /** Only for a return or a refund: it gives back the exit at `position` of its own destination. */
   returnOf?: { position: bigint; reason: ReturnReason } | undefined;
+  /** Its source's token authority has moved it from the same address. The transfer id is the authority's. */
+  sweep?: true | undefined;
 }
 
 export const returnReasonCoder = packed.validate<ReturnReason>(packed.U8, (reason) => {
@@ -70,15 +75,18 @@ function createFlaggedField<T>(name: string, flag: number, coder: Coder<T>): Fla
 }
 
 const referenceField = createFlaggedField("reference", REFERENCE_FLAG, referenceCoder);
+const sweepField = createFlaggedField("sweep", SWEEP_FLAG, packed.constant(true));
 const originCoder = packed.struct({ position: packed.U64LE, reason: returnReasonCoder });
 const OUTPUT_FIELDS = [
   createFlaggedField("lifetimeSeconds", DEADLINE_FLAG, packed.U32LE),
   referenceField,
+  sweepField,
 ];
 const PAYMENT_FIELDS = [
   createFlaggedField("deadlineMs", DEADLINE_FLAG, packed.U64LE),
   referenceField,
   createFlaggedField("returnOf", RETURN_FLAG, originCoder),
+  sweepField,
 ];
 
 function checkFlags(flags: number, fields: FlaggedField[]): void {
@@ -86,6 +94,7 @@ function checkFlags(flags: number, fields: FlaggedField[]): void {
   if (flags & ~known || (flags & RETURN_FLAG && flags & ~(RETURN_FLAG | REFERENCE_FLAG))) {
     throw new Error(`unknown flags ${flags}`);
   }
+  if (flags & SWEEP_FLAG && flags & RETURNABLE_FLAG) throw new Error("a sweep is not returnable");
   if (flags & DEADLINE_FLAG && !(flags & RETURNABLE_FLAG)) {
     throw new Error("a lifetime or a deadline requires returnable");
   }

@@ -3,7 +3,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { struct, U32LE, U64LE } from "micro-packed";
 import { checkProof } from "../error.js";
-import type { ReturnReason } from "../proto.js";
+import { ReturnReason } from "../proto.js";
 import {
   computeAddress,
   computeCommittedSignature,
@@ -12,6 +12,7 @@ import {
   hashExit,
   hashLeaf,
   hashParts,
+  hashRefund,
   hashReturnedClaim,
 } from "./hashes.js";
 import { computeRoot, computeRootFromProof } from "./merkle.js";
@@ -117,13 +118,20 @@ function isReceiptFor(receipt: OperationReceipt, { signer, operation }: SignedOp
     const exit = receipt.exits[index];
     if (exit?.destination !== output.destination) return false;
     if (exit.payment.reference !== output.reference) return false;
+    if (exit.payment.sweep !== output.sweep) return false;
     if (exit.payment.returnOf || !exit.payment.returnable !== !output.returnable) return false;
     const deadlineMs =
       output.lifetimeSeconds === undefined
         ? undefined
         : receipt.certificate.header.timestampMs + BigInt(output.lifetimeSeconds) * 1000n;
     if (exit.payment.deadlineMs !== deadlineMs) return false;
-    const expected = { ...output, sender, transferId, deadlineMs, returnOf: undefined };
+    const expected = {
+      ...output,
+      sender: output.sweep ? output.recipient : sender,
+      transferId,
+      deadlineMs,
+      returnOf: undefined,
+    };
     // Text that differs, such as in case, can still have the same encoding.
     return (
       Object.entries(exit.payment).every(
@@ -180,15 +188,22 @@ export function verifyCreditOfExit(
   return credit;
 }
 
-/** Throws `VERIFICATION_FAILED` unless `encoded` proves that its exit's destination has returned it. */
+/**
+ * Throws `VERIFICATION_FAILED` unless `encoded` proves that its exit's destination has returned it, or
+ * its source has refunded it. A refund's proof covers neither the exit's destination nor its recipient.
+ */
 export function verifyReturnReceipt(registry: Registry, encoded: Uint8Array): ReturnReceipt {
   const { certificate, body } = registry.verifyReceiptCertificate(encoded);
   const { exit, reason, claimIndex, proof } = decodeValue(returnReceiptBodyCoder, body);
   const { header } = certificate;
-  const leaf = { index: BigInt(claimIndex), hash: hashReturnedClaim(exit, reason) };
+  const isRefund = reason === ReturnReason.RETIRED_DESTINATION;
+  const hash = isRefund ? hashRefund(exit) : hashReturnedClaim(exit, reason);
+  const leaf = { index: BigInt(claimIndex), hash };
   checkRoot(computeRootFromProof(BigInt(header.claimCount), [leaf], proof), header, "claimRoot");
   checkProof(
-    exit.payment.returnable === true && header.chain === exit.destination,
+    isRefund
+      ? exit.payment.returnOf === undefined && header.chain === exit.source
+      : exit.payment.returnable === true && header.chain === exit.destination,
     "the returned exit is not returnable, or is for another chain",
   );
   return { encoded, certificate, exit, reason };

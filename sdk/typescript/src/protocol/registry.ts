@@ -64,6 +64,8 @@ export class Registry {
   /** The pauses of each chain since it was last active. The second closes it. */
   readonly #pauseCounts = new Map<number, number>();
   readonly #externalChains = new Set<number>();
+  readonly #drainingChains = new Set<number>();
+  readonly #retiredChains = new Set<number>();
   readonly #isGenesisUpgraded: boolean;
   /** By an entry of the registry. */
   readonly #upgradedChains = new Set<number>();
@@ -146,6 +148,16 @@ export class Registry {
   /** Whether the operator has closed `chain`, so that withdrawals to it are refused. */
   isChainClosed(chain: number): boolean {
     return (this.#pauseCounts.get(chain) ?? 0) > 1;
+  }
+
+  /** Whether the operator is emptying `chain`, so that withdrawals to it are refused. */
+  isChainDraining(chain: number): boolean {
+    return this.#drainingChains.has(chain);
+  }
+
+  /** Whether `chain` is closed for good, so that the exits that it has not claimed can be refunded. */
+  isChainRetired(chain: number): boolean {
+    return this.#retiredChains.has(chain);
   }
 
   /** Whether `chain` runs other software, so that no gateway serves it. */
@@ -240,6 +252,10 @@ export class Registry {
       const count = change.isActive ? 0 : 1 + (this.#pauseCounts.get(change.chain) ?? 0);
       this.#pauseCounts.set(change.chain, count);
     }
+    if (change.kind === "setChainDraining") {
+      this.#drainingChains[change.isDraining ? "add" : "delete"](change.chain);
+    }
+    if (change.kind === "retireChain") this.#retiredChains.add(change.chain);
     if (change.kind === "upgradeChains") {
       for (const chain of change.chains) this.#upgradedChains.add(chain);
     }

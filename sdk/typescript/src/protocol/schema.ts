@@ -25,6 +25,7 @@ import {
   tokenCoder,
   transferIdCoder,
 } from "./values.js";
+import { createSignedCoder, walletKeyCoder } from "./wallet-keys.js";
 
 // Exits, headers and checkpoints
 
@@ -155,6 +156,8 @@ const updateFields = {
       authority: addressCoder,
       chainSignature: signatureCoder,
     }),
+    setChainDraining: struct({ chain: U32LE, successor: optional(bool, U32LE), isDraining: bool }),
+    retireChain: struct({ chain: U32LE }),
   }),
 };
 const retirementFields = { checkpointCount: U64LE, checkpointsRoot: hashCoder };
@@ -241,9 +244,6 @@ const actionCoder = mapCoder<ActionVariant, Action>(
       : action,
 );
 
-export const walletKeyCoder = createEnumCoder({ ed25519: struct({ key: publicKeyCoder }) });
-export type WalletKey = Decoded<typeof walletKeyCoder>;
-
 export const operationContentCoder = struct({
   signer: walletKeyCoder,
   chain: U32LE,
@@ -262,17 +262,13 @@ const operationFieldsCoder = struct({
 type OperationFields = Decoded<typeof operationFieldsCoder>;
 export type Operation = Omit<OperationFields, "guard"> & { guard?: RecordGuard | undefined };
 
-const operationCoder = mapCoder<OperationFields, Operation>(
+export const operationCoder = mapCoder<OperationFields, Operation>(
   operationFieldsCoder,
   ({ guard, ...fields }) => (guard ? { ...fields, guard } : fields),
   (operation) => ({ guard: undefined, ...operation }),
 );
 
-export const signedOperationCoder = struct({
-  signer: walletKeyCoder,
-  operation: operationCoder,
-  signature: signatureCoder,
-});
+export const signedOperationCoder = createSignedCoder(struct({ operation: operationCoder }));
 export type SignedOperation = Decoded<typeof signedOperationCoder>;
 
 export const chainGenesisCoder = struct({
@@ -359,10 +355,25 @@ const sourceClaimsCoder = struct({
   exitProof: proofCoder,
 });
 
+const checkpointClaimsCoder = struct({
+  checkpoint: signedCheckpointCoder,
+  sources: createListCoder(sourceClaimsCoder),
+  headerProof: proofCoder,
+});
+
+const refundCoder = struct({
+  checkpoint: signedCheckpointCoder,
+  header: headerCoder,
+  networkProof: proofCoder,
+  nullifiers: prunedMapCoder,
+  exits: checkpointClaimsCoder,
+});
+
 const epochExtensionCoder = struct({
   outflowLimits: createListCoder(struct({ token: tokenCoder, limit: outflowLimitCoder })),
   newAuthority: optional(bool, addressCoder),
   returns: createListCoder(struct(claimReturnFields)),
+  refunds: createListCoder(refundCoder),
 });
 
 const witnessFields = {
@@ -378,13 +389,7 @@ const witnessFields = {
     registryVersion: U32LE,
     storedHeight: U64LE,
     ledgerHash: hashCoder,
-    claims: createListCoder(
-      struct({
-        checkpoint: signedCheckpointCoder,
-        sources: createListCoder(sourceClaimsCoder),
-        headerProof: proofCoder,
-      }),
-    ),
+    claims: createListCoder(checkpointClaimsCoder),
     tokenOperations: createListCoder(tokenOperationCoder),
     withdrawals: createListCoder(struct({ destination: U32LE, payment: paymentCoder })),
   }),

@@ -70,6 +70,23 @@ fn a_transfer_that_executes_twice_fails() {
 }
 
 #[test]
+fn a_streamed_exit_counts_as_the_receipt_of_an_unanswered_row() {
+    let stream_exit = |transfer, position| Event::ExitsStreamed {
+        received_us: END_US,
+        header: build_header(SOURCE, 1),
+        exits: vec![build_exit(transfer, position)],
+    };
+    assert_violations(&[], |history| {
+        history.remove_calls(|call| matches!(call.request, Request::Withdraw(UNCLAIMED_ROW)));
+        history.add_error(0, SOURCE, Request::Withdraw(UNCLAIMED_ROW), ErrorCode::Unavailable);
+        history.0.push(stream_exit(UNCLAIMED_ROW, 1));
+    });
+    assert_violations(&[Check::SingleExecution], |history| {
+        history.0.push(stream_exit(SETTLED_ROW, 1));
+    });
+}
+
+#[test]
 fn a_rejected_transfer_that_executes_fails() {
     assert_violations(&[Check::FinalError], |history| {
         history.add_status(20, OVERDRAWN_ROW, Stage::Committed);

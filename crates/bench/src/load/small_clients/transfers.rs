@@ -5,7 +5,7 @@ use std::sync::Arc;
 use buttonwood_client::{ApiError, Stage, TransferStatus};
 use buttonwood_protocol::OperationReceipt;
 use futures::TryFutureExt;
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use super::calls::Caller;
 use super::{ClientMode, ClientOptions};
@@ -47,6 +47,7 @@ async fn settle_row(load: Arc<Load>, index: TransferIndex) {
             {
                 let time_us = recorder.get_time_us();
                 recorder.record_event(&Event::CreditObtained { transfer: index, time_us });
+                load.record_settlement(index, Instant::now());
             }
         }
         Err(_) => load.probe_targets.add_rejected_row(index),

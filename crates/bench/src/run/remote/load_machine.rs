@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +14,8 @@ use crate::history::{Cadence, Event, Recorder};
 use crate::load::{
     ClientOptions, Load, RecordingClient, Shard, TransferTable, Wallets, read_final_state,
 };
-use crate::run::{LoadOptions, Progress, get_finish_timeout, listen_for_signals};
+use crate::progress::Progress;
+use crate::run::{LoadOptions, get_finish_timeout, listen_for_signals};
 use crate::trace::Trace;
 use crate::usage::HostMonitor;
 
@@ -43,7 +43,7 @@ pub(in crate::run) struct RunPlan {
 }
 
 pub fn join_run(options: JoinOptions) -> anyhow::Result<()> {
-    let progress = Progress(Instant::now());
+    let progress = &Progress::new("reading the trace");
     buttonwood_deployment::raise_open_file_limit();
     let trace = Arc::new(Trace::read(&options.trace)?);
     let history = tempfile::NamedTempFile::new().context("cannot create a temporary file")?;
@@ -70,7 +70,7 @@ async fn replay_shard(
     options: &JoinOptions,
     trace: Arc<Trace>,
     history_path: &std::path::Path,
-    progress: Progress,
+    progress: &Progress,
 ) -> anyhow::Result<()> {
     let greeting = Greeting::LoadMachine { trace_checksum: trace.compute_checksum() };
     let mut coordinator =
@@ -89,7 +89,7 @@ async fn replay_shard(
     let origin = first_reading.estimate_origin()?;
     let recorder = Arc::new(Recorder::create(history_path, origin)?);
 
-    progress.print_step(format_args!("signing shard {index} of {shard_count}"));
+    progress.start_step(format_args!("signing shard {index} of {shard_count}"));
     let (network, shared_recorder) = (genesis.compute_network_id(), recorder.clone());
     let reference_bytes = clients.reference_bytes;
     let table = spawn_blocking(move || {
@@ -109,18 +109,18 @@ async fn replay_shard(
     let monitor = HostMonitor::start(Box::new(Vec::new), Vec::new());
     load.start_clock(wait_for_shards(&mut coordinator).await?);
 
-    progress.print_step("replaying the trace");
+    progress.start_step("replaying the trace");
     load.wait_until_finished(async {}, get_finish_timeout(cadence)).await;
+    progress.print_line(format_args!("shard {index}: {}", load.describe_latency()));
     // The load has ended everywhere after this barrier, and the cluster has recovered after the next.
     wait_for_shards(&mut coordinator).await?;
     let usage = block_in_place(|| monitor.stop());
     wait_for_shards(&mut coordinator).await?;
 
-    progress.print_step("reading balances and auditing chains");
     let barrier = async { wait_for_shards(&mut coordinator).await.map(drop) };
-    read_final_state(&load, &honest_chains, barrier).await?;
+    read_final_state(&load, &honest_chains, barrier, progress).await?;
 
-    progress.print_step("sending the history");
+    progress.start_step("sending the history");
     wait_for_shards(&mut coordinator).await?;
     let readings = [first_reading, ClockReading::measure(&mut coordinator).await?];
     for reading in readings {

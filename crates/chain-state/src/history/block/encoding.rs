@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_merkle::map::{PrunedMap, PrunedNode};
 use buttonwood_protocol::{
     Action, Address, Amount, ChainId, Checkpoint, ClaimMode, ClaimedExit, EpochHeader, ExitSummary,
-    Hash, Operation, Output, Payment, PaymentFlags, PrunedState, RecordGuard, Reference,
-    RegistryVersion, SignedCheckpoint, SignedOperation, SourceClaims, Terms, TokenId,
-    TokenOperation, TransferId, WalletKey, decode, encode,
+    Hash, Operation, Output, Payment, PaymentFlags, PrunedState, PublicKey, RecordGuard, Reference,
+    RegistryVersion, Signature, SignedCheckpoint, SignedOperation, SourceClaims, Terms, TokenId,
+    TokenOperation, TransferId, WalletKey, WalletSignature, decode, encode,
 };
 use foldhash::HashMap;
 
@@ -22,6 +22,8 @@ const MAX_ID_TIME_DISTANCE_MS: u64 = 1 << 28;
 const VERBATIM_ACTION_TAG: u8 = 3;
 /// The bit that announces a guard.
 const GUARDED_ACTION_TAG: u8 = 4;
+/// The bit that announces a key that is not Ed25519.
+const EXTENDED_KEY_TAG: u8 = 8;
 /// The bit above an epoch's registry version that announces its extension.
 const EXTENSION_TAG: u64 = 1 << u32::BITS;
 
@@ -315,10 +317,14 @@ impl<C: BitCoder> BlockCoder<C> {
     }
 
     fn code_operation(&mut self, signed: &mut SignedOperation) -> Option<()> {
-        let SignedOperation { signer: WalletKey::Ed25519(key), operation, signature } = signed;
+        let SignedOperation { signer, operation, signature } = signed;
         let Operation { chain, transfer_id, valid_until_ms, guard, action } = operation;
+        // These precede the tag, so another scheme codes zeros for the one that it lacks.
+        let mut key = if let WalletKey::Ed25519(key) = signer { *key } else { PublicKey([0; _]) };
+        let mut single =
+            if let WalletSignature::Single(it) = signature { *it } else { Signature([0; _]) };
         self.bits.code_symbol(Dictionary::Keys, &mut key.0)?;
-        self.bits.code_literal(&mut signature.0)?;
+        self.bits.code_literal(&mut single.0)?;
         self.code_near(&mut chain.0, self.last.chain.0)?;
         self.code_transfer_id(transfer_id)?;
         self.bits.code_next(valid_until_ms, &mut self.last.valid_until_ms)?;
@@ -329,13 +335,26 @@ impl<C: BitCoder> BlockCoder<C> {
             _ => VERBATIM_ACTION_TAG,
         };
         let mut tag = action_tag | if guard.is_some() { GUARDED_ACTION_TAG } else { 0 };
+        tag |= if signer.is_ed25519() { 0 } else { EXTENDED_KEY_TAG };
         self.bits.code_number(&mut tag)?;
+        match tag & EXTENDED_KEY_TAG {
+            0 => *signer = WalletKey::Ed25519(key),
+            _ => self.code_verbatim(signer)?,
+        }
+        *signature = match signer {
+            WalletKey::Threshold(_) => {
+                let mut bytes = encode(signature);
+                self.code_bytes(&mut bytes)?;
+                signer.parse_signature(&bytes)?
+            }
+            _ => single.into(),
+        };
         if tag & GUARDED_ACTION_TAG != 0 {
             let RecordGuard { key, run_id } = &mut **guard.get_or_insert(build_zeroed(0)?);
             self.bits.code_literal(&mut key.0)?;
             self.bits.code_literal(&mut run_id.0)?;
         }
-        match tag & !GUARDED_ACTION_TAG {
+        match tag & !(GUARDED_ACTION_TAG | EXTENDED_KEY_TAG) {
             VERBATIM_ACTION_TAG => return self.code_verbatim(action),
             tag if tag != action_tag => *action = build_zeroed(tag)?,
             _ => {}

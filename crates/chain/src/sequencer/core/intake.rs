@@ -23,6 +23,8 @@ const MAX_CHUNK_COST: u64 = 4 * CHUNK_COST;
 /// A delivered exit is verified ten times as fast as a signature, so a backlog of them needs still larger
 /// chunks. The requests' share of such a chunk is `MAX_CHUNK_COST`.
 const MAX_ADDED_DELIVERY_COST: u64 = DELIVERY_WEIGHT as u64 * MAX_CHUNK_COST;
+/// Fewer deliveries are too short a computation to leave the main thread, which is a busy destination's limit.
+const DELIVERY_CHUNK_COST: u64 = 4 * CHUNK_COST;
 const BACKLOG_CHUNK_COUNT: u64 = 8;
 /// While both wait, deliveries get this much cost for each unit that requests get.
 const DELIVERY_WEIGHT: i64 = 3;
@@ -120,7 +122,8 @@ impl Intake {
     }
 
     pub fn has_full_chunk(&self) -> bool {
-        self.requests.get_total_cost().max(self.deliveries.get_total_cost()) >= CHUNK_COST
+        self.requests.get_total_cost() >= CHUNK_COST
+            || self.deliveries.get_total_cost() >= DELIVERY_CHUNK_COST
     }
 
     /// Takes in whether the later stages have no room for another chunk.
@@ -132,11 +135,11 @@ impl Intake {
     /// Takes jobs until they have a chunk's cost or `max_cost`, and returns them with their cost.
     pub fn take_chunk(&mut self, max_cost: u64, now: Instant) -> (Vec<Job>, u64) {
         let queued_cost = self.requests.get_total_cost() + self.deliveries.get_total_cost();
-        let class_count = 1 + u64::from(!self.requests.is_empty() && !self.deliveries.is_empty());
+        let min_chunk_cost = CHUNK_COST + self.deliveries.get_total_cost().min(DELIVERY_CHUNK_COST);
         let delivery_cost = self.deliveries.get_total_cost() / BACKLOG_CHUNK_COUNT;
         let max_chunk_cost = MAX_CHUNK_COST + delivery_cost.min(MAX_ADDED_DELIVERY_COST);
         let chunk_cost =
-            (queued_cost / BACKLOG_CHUNK_COUNT).clamp(class_count * CHUNK_COST, max_chunk_cost);
+            (queued_cost / BACKLOG_CHUNK_COUNT).min(max_chunk_cost).max(min_chunk_cost);
         let (mut chunk, mut cost, request_cost) = (Vec::new(), 0, self.requests.get_total_cost());
         while cost < chunk_cost.min(max_cost)
             && let Some(job) = self.pop_job()

@@ -208,12 +208,18 @@ impl Core {
                     self.chunks.pop_front_if(|chunk| chunk.1.is_some())
                 {
                     self.first_chunk.0 += 1;
-                    self.insert_verified(self.verified.len(), jobs);
+                    for job in jobs {
+                        let entry = self.add_verified_bytes(job);
+                        self.verified.push_back(entry);
+                    }
                 }
                 refusals
             }
             Event::Executed(ExecutionResult { executor, remainder, replies }) => {
-                self.insert_verified(0, remainder);
+                for job in remainder.into_iter().rev() {
+                    let entry = self.add_verified_bytes(job);
+                    self.verified.push_front(entry);
+                }
                 self.draft_bytes = self.max_epoch_bytes - executor.get_free_bytes();
                 if self.closed_batch.take_if(|batch| *batch == ClosedBatch::Executing).is_some() {
                     self.schedule.set_draft_status(executor.get_draft_status());
@@ -247,12 +253,11 @@ impl Core {
         }
     }
 
-    fn insert_verified(&mut self, index: usize, jobs: impl IntoIterator<Item = VerifiedJob>) {
-        for (index, job) in (index..).zip(jobs) {
-            let byte_count = estimate_job_bytes(&job);
-            self.verified_bytes += byte_count;
-            self.verified.insert(index, (byte_count, job));
-        }
+    /// Returns the entry of `job` for `verified`.
+    fn add_verified_bytes(&mut self, job: VerifiedJob) -> (usize, VerifiedJob) {
+        let byte_count = estimate_job_bytes(&job);
+        self.verified_bytes += byte_count;
+        (byte_count, job)
     }
 
     fn has_waiting_jobs(&self) -> bool {
@@ -311,9 +316,16 @@ impl Core {
             self.closed_batch = Some(ClosedBatch::Executing);
         }
         let (mut jobs, mut task_bytes) = (VecDeque::new(), 0);
+        // A task reads the gaps and balances of all its jobs, and the next one repeats that for those that did not fit.
+        let (mut bundle_count, mut credit_count) = (0, 0);
         while task_bytes <= executor.get_free_bytes()
+            && (jobs.is_empty() || executor.may_hold_claims(bundle_count, credit_count))
             && let Some((byte_count, job)) = self.verified.pop_front()
         {
+            if let Job::Claims(job) = &job {
+                bundle_count += 1;
+                credit_count += job.bundle.exits.len();
+            }
             task_bytes += byte_count;
             jobs.push_back(job);
         }

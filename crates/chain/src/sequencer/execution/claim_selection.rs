@@ -203,6 +203,15 @@ impl Execution<'_> {
             {
                 match self.find_return_reason(&exit.payment, hold) {
                     Ok(None) => {}
+                    // Nobody could credit the return, whereas the exit may yet be accepted.
+                    Ok(Some(reason)) if rules.registry.is_chain_retired(source) => {
+                        let message =
+                            format!("{reason}, and retired chain {source} takes no return");
+                        return Selection::Refused(ApiError::new(
+                            ErrorCode::RefusedByPolicy,
+                            message,
+                        ));
+                    }
                     Ok(Some(reason)) => return Selection::Return(reason),
                     Err(error) => return Selection::Postponed(error),
                 }

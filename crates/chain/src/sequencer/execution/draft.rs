@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use buttonwood_delivery::CREDIT_WINDOW;
 use buttonwood_protocol::limits::{
-    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_TOKEN_OPERATIONS,
-    MAX_MAP_UPDATE_BYTES, MAX_OUTFLOW_LIMITS, MAX_WITHDRAWAL_OUTPUTS, MAX_WITNESS_BYTES,
+    MAX_EPOCH_CHECKPOINTS, MAX_EPOCH_CLAIMS, MAX_EPOCH_EXITS, MAX_EPOCH_REFUNDS,
+    MAX_EPOCH_TOKEN_OPERATIONS, MAX_MAP_UPDATE_BYTES, MAX_OUTFLOW_LIMITS, MAX_WITHDRAWAL_OUTPUTS,
+    MAX_WITNESS_BYTES,
 };
 use buttonwood_protocol::{
     Action, Amount, ChainId, Checkpoint, ClaimedExit, EpochExtension, Hash, Height, Operation,
-    OperationHashes, Payment, PaymentTerms, RegistryVersion, ReturnDecisions, ReturnReason,
-    SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_reference,
+    OperationHashes, Payment, PaymentTerms, Refund, RegistryVersion, ReturnDecisions, ReturnReason,
+    SignedOperation, TokenId, VerifiedClaims, list_claim_runs, measure_encoding, measure_reference,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tokio::time::Instant;
@@ -18,7 +19,7 @@ use tokio::time::Instant;
 use super::Rules;
 use super::claim_budget::MIN_BACKLOG_AGE_MS;
 use super::overlay::Overlay;
-use crate::sequencer::job::{Job, VerifiedJob, VerifiedOperation};
+use crate::sequencer::job::{ClaimJob, ClaimOrigin, Job, VerifiedJob, VerifiedOperation};
 use crate::state::MAX_EPOCH_BYTES;
 use crate::state::tables::ItemLocation;
 
@@ -33,6 +34,8 @@ const MAX_HELD_BACKLOG_CREDIT: u64 = CREDIT_WINDOW / 10;
 /// The most exits, and the most credits. A subscription never splits an epoch, and these fit the 4 MiB
 /// that a gRPC client accepts by default.
 const MAX_EPOCH_TRANSFERS: usize = 13_000;
+/// Every read of an archived epoch decodes all of its refunds.
+const MAX_EPOCH_REFUNDED_EXITS: usize = 4_000;
 /// A subscription has each reference twice, so this many bytes of them count as one more transfer.
 const REFERENCE_BYTES_PER_TRANSFER: usize = 128;
 
@@ -156,25 +159,39 @@ impl Draft {
         self.content.exit_count as usize + self.content.returns.len()
     }
 
-    fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
+    fn count_checkpoints(&self) -> usize {
+        self.checkpoints.len() + 2 * self.content.extension.refunds.len()
+    }
+
+    fn count_map_updates(&self) -> usize {
         let Overlay { claim_runs, inflows, .. } = &self.overlay;
-        let map_updates = claim_runs.len()
+        claim_runs.len()
             + inflows.len()
             + self.destinations.len()
-            + MAP_UPDATES_PER_OUTFLOW_LIMIT * self.outflow_limit_count;
+            + MAP_UPDATES_PER_OUTFLOW_LIMIT * self.outflow_limit_count
+    }
+
+    /// Returns false if it certainly lacks the room for that many new bundles and credits.
+    pub fn may_hold_claims(&self, bundle_count: usize, credit_count: usize) -> bool {
+        self.count_map_updates() + bundle_count <= MAX_MAP_UPDATES
+            && self.credit_count + credit_count <= MAX_EPOCH_TRANSFERS
+    }
+
+    fn has_room(&self, byte_count: usize, map_update_count: usize) -> bool {
         self.content.byte_count + byte_count <= self.max_bytes
-            && map_updates + map_update_count <= MAX_MAP_UPDATES
+            && self.count_map_updates() + map_update_count <= MAX_MAP_UPDATES
             && self.count_exits() + MAX_WITHDRAWAL_OUTPUTS <= MAX_EPOCH_TRANSFERS
-            && self.checkpoints.len() < MAX_EPOCH_CHECKPOINTS
+            && self.count_checkpoints() < MAX_EPOCH_CHECKPOINTS
             && self.token_operation_count < MAX_EPOCH_TOKEN_OPERATIONS
     }
 
-    /// `operation` is `None` for one that is already refused.
-    pub fn has_room_for_operation(&self, operation: Option<&Operation>) -> bool {
+    /// `signed` is `None` for an operation that is already refused.
+    pub fn has_room_for_operation(&self, signed: Option<&SignedOperation>) -> bool {
+        let operation = signed.map(|signed| &signed.operation);
         let output_count = operation.map_or(0, |it| it.get_outputs().len());
         let reference_bytes =
             self.sent_reference_bytes + operation.map_or(0, measure_operation_fields);
-        let byte_count = operation.map_or(OPERATION_BYTES, estimate_operation_bytes);
+        let byte_count = signed.map_or(OPERATION_BYTES, estimate_operation_bytes);
         fits_subscription(self.count_exits() + output_count, reference_bytes)
             && self.has_room(byte_count, (2 * output_count).max(1))
     }
@@ -207,6 +224,32 @@ impl Draft {
             )
     }
 
+    pub fn has_room_for_refund(&self, refund: &Refund) -> bool {
+        let refunds = &self.content.extension.refunds;
+        let exit_count = refund.iterate_claimed_exits().count();
+        let refunded_count = refunds.iter().flat_map(Refund::iterate_claimed_exits).count();
+        refunds.len() < MAX_EPOCH_REFUNDS
+&& refunded_count + exit_count <= MAX_EPOCH_REFUNDED_EXITS
+&& self.count_checkpoints() + 2 <= MAX_EPOCH_CHECKPOINTS
+&& fits_subscription(self.credit_count + exit_count, self.credited_reference_bytes + measure_refund_fields(refund))
+// Each exit may be a run of its own, with a token of its own.
+&& self.has_room(measure_encoding(refund), 2 * exit_count)
+    }
+
+    /// Adds a refund whose payments [`Self::push_credit`] has recorded.
+    pub fn push_refund(&mut self, refund: Refund) {
+        let source = refund.get_destination().to_refund_source();
+        for claims in &refund.exits.sources {
+            for (first, last) in list_claim_runs(&claims.exits) {
+                self.overlay.claim_runs.insert((source, last), first);
+            }
+            self.credit_count += claims.exits.len();
+        }
+        self.content.byte_count += measure_encoding(&refund);
+        self.credited_reference_bytes += measure_refund_fields(&refund);
+        self.content.extension.refunds.push(refund);
+    }
+
     /// Adds an operation that the ledger has executed.
     pub fn push_operation(&mut self, verified: VerifiedOperation) -> ItemLocation {
         let (content, operation) = (&mut self.content, &verified.signed.operation);
@@ -221,7 +264,7 @@ impl Draft {
         }
         self.max_timestamp_ms = self.max_timestamp_ms.min(operation.valid_until_ms);
         content.exit_count += operation.get_outputs().len() as u64;
-        content.byte_count += estimate_operation_bytes(operation);
+        content.byte_count += estimate_operation_bytes(&verified.signed);
         self.sent_reference_bytes += measure_operation_fields(operation);
         let index = content.operations.len() as u32;
         self.overlay.operation_indexes.insert(verified.get_key(), index);
@@ -276,8 +319,10 @@ fn fits_subscription(transfer_count: usize, reference_bytes: usize) -> bool {
 }
 
 /// A record has each output's reference in the operation and in the witness.
-fn estimate_operation_bytes(operation: &Operation) -> usize {
+fn estimate_operation_bytes(signed: &SignedOperation) -> usize {
+    let operation = &signed.operation;
     OPERATION_BYTES
+        + signed.measure_extended_key()
         + OUTPUT_BYTES * operation.get_outputs().len()
         + 2 * measure_operation_fields(operation)
         + operation.measure_records()
@@ -297,6 +342,10 @@ fn measure_bundle_references(bundle: &VerifiedClaims) -> usize {
     bundle.exits.iter().map(|exit| measure_payment_fields(&exit.payment)).sum()
 }
 
+fn measure_refund_fields(refund: &Refund) -> usize {
+    refund.iterate_exits().map(|exit| measure_payment_fields(&exit.derive_refund().payment)).sum()
+}
+
 fn estimate_bundle_bytes(bundle: &VerifiedClaims) -> usize {
     let hash_count = bundle.exit_proof.len() + bundle.inclusion.proof.len();
     // Narrowing the bundle replaces exits by at most one hash each, which is shorter.
@@ -311,10 +360,13 @@ pub fn estimate_job_bytes(job: &VerifiedJob) -> usize {
     match job {
         Job::Operations(job) => {
             let byte_counts = job.operations.as_slice().iter().map(|checked| match checked {
-                Ok(verified) => estimate_operation_bytes(&verified.signed.operation),
+                Ok(verified) => estimate_operation_bytes(&verified.signed),
                 Err(_) => OPERATION_BYTES,
             });
             byte_counts.sum::<usize>().max(OPERATION_BYTES)
+        }
+        Job::Claims(ClaimJob { bundle, origin: ClaimOrigin::Refund(_, destination) }) => {
+            estimate_bundle_bytes(bundle) + measure_encoding(destination)
         }
         Job::Claims(job) => estimate_bundle_bytes(&job.bundle),
     }

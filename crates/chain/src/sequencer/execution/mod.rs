@@ -10,6 +10,7 @@ mod operations;
 mod overlay;
 mod prefetch;
 mod quota_queue;
+mod refunds;
 mod refusal_table;
 mod returns;
 mod view;
@@ -39,7 +40,7 @@ use self::quota_queue::QuotaQueue;
 use self::refusal_table::RefusalTable;
 pub use self::view::AppliedView;
 use super::confirmed_time::AdmissionTime;
-use super::job::{Job, PendingReply, VerifiedJob};
+use super::job::{ClaimOrigin, Job, PendingReply, VerifiedJob};
 use crate::state::{
     ChainMachine, DraftLedger, LedgerWrites, RefusalChanges, list_refusals, list_revived_refusals,
 };
@@ -164,6 +165,10 @@ impl Executor {
         self.draft.max_bytes.saturating_sub(self.draft.content.byte_count)
     }
 
+    pub fn may_hold_claims(&self, bundle_count: usize, credit_count: usize) -> bool {
+        self.draft.may_hold_claims(bundle_count, credit_count)
+    }
+
     pub fn has_deferred_jobs(&self) -> bool {
         self.budgets.has_deferred()
     }
@@ -196,7 +201,10 @@ impl Executor {
         if rules_version == self.rules_version {
             return true;
         }
-        if !content.operations.is_empty() || !content.bundles.is_empty() {
+        if !content.operations.is_empty()
+            || !content.bundles.is_empty()
+            || !content.extension.refunds.is_empty()
+        {
             return false;
         }
         let rules = registry.build_chain_rules(self.chain, rules_version);
@@ -296,6 +304,9 @@ impl ExecutionTask {
             });
             let remainder = match job {
                 Job::Operations(job) => execution.add_operations(job).map(Job::Operations),
+                Job::Claims(job) if matches!(job.origin, ClaimOrigin::Refund(..)) => {
+                    execution.add_refund(job).map(Job::Claims)
+                }
                 Job::Claims(job) => execution.add_claims(job).map(Job::Claims),
             };
             if let Some(job) = remainder {

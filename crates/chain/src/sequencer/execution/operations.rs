@@ -1,6 +1,7 @@
 //! Decides about wallet operations: a repeat, a refusal, or a new item of the draft.
 
 use buttonwood_messages::chain::ClientId;
+use buttonwood_messages::signed_answers::MAX_REFUSAL_EXTENSION_MS;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{Action, Address, Height, LedgerError, LedgerState, TokenId};
 use buttonwood_storage::IdMatch;
@@ -18,7 +19,7 @@ pub fn iterate_debited_keys(
 ) -> impl Iterator<Item = (Address, TokenId)> {
     operations.iter().flatten().flat_map(|verified| {
         let outputs = verified.signed.operation.get_outputs().iter();
-        outputs.map(|output| (verified.hashes.sender, output.token))
+        outputs.map(|output| (output.get_payer(verified.hashes.sender), output.token))
     })
 }
 
@@ -31,7 +32,7 @@ impl Execution<'_> {
         job.decisions.results.reserve_exact(job.operations.len());
         self.executor.ledger.cache.warm_entries(iterate_debited_keys(job.operations.as_slice()));
         while let Some(next) = job.operations.as_slice().first() {
-            let operation = next.as_ref().ok().map(|verified| &verified.signed.operation);
+            let operation = next.as_ref().ok().map(|verified| &verified.signed);
             if !self.executor.draft.has_room_for_operation(operation) {
                 return Some(job);
             }
@@ -60,8 +61,9 @@ impl Execution<'_> {
             });
             job.decisions.results.push(result);
             let content = &mut self.executor.draft.content;
-            if content.operations.len() > count_before {
+            if let Some(executed) = content.operations.get(count_before) {
                 job.decisions.executed_count += 1;
+                job.decisions.executed_signature_cost += executed.compute_signature_cost();
                 content.first_received_at.get_or_insert(job.received_at);
             }
         }
@@ -100,54 +102,72 @@ impl Execution<'_> {
             (verified.get_key(), &verified.signed.operation, self.rules.time);
         // Neither time ever decreases, so an expiry is final without a record.
         let time_ms = self.executor.draft.content.timestamp_ms.max(time.confirmed_ms);
-        operation.check_expiry(time_ms)?;
-        self.executor.refusals.check_signing(&key, operation.valid_until_ms)?;
-        // The next certificate brings a later time.
-        let expiry = time.check_expiry_is_known(operation.valid_until_ms);
-        let result = expiry
-            .inspect_err(|_| self.executor.draft.status.has_work = true)
+        let max_refused_ms = operation.valid_until_ms.saturating_add(MAX_REFUSAL_EXTENSION_MS);
+        let refused_ms = decisions.refuse_until_ms.clamp(operation.valid_until_ms, max_refused_ms);
+        let result = (operation.check_expiry(time_ms).map_err(ApiError::from))
+            .and_then(|()| self.executor.refusals.check_signing(&key, operation.valid_until_ms))
+            .and_then(|()| {
+                // The next certificate brings a later time.
+                let expiry = time.check_expiry_is_known(operation.valid_until_ms);
+                expiry.inspect_err(|_| self.executor.draft.status.has_work = true)
+            })
             .and_then(|()| {
                 self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)
             })
             .and_then(|()| decisions.check_order(&verified));
-        if let Err(error) = &result
-            && error.is_retriable()
-        {
-            decisions.mark_undecided(&verified, error);
-        }
-        result?;
-        match self.execute_operation(client, &verified) {
+        let is_checked = result.is_ok();
+        let error = match result.and_then(|()| self.execute_operation(client, &verified)) {
             Ok(()) => {
                 let exit_count = operation.get_outputs().len() as u64;
                 self.executor.quota_queue.record_exits(client, exit_count);
                 self.record_execution_time();
-                Ok(self.executor.draft.push_operation(verified))
+                return Ok(self.executor.draft.push_operation(verified));
             }
-            Err(error) if error.is_retriable() => {
-                decisions.mark_undecided(&verified, &error);
-                Err(error)
-            }
+            Err(error) if error.is_retriable() => error,
             // A deferred operation before it may yet fund it, or create its token.
-            Err(_) if !decisions.deferred_operations.is_empty() => {
-                Err(decisions.defer_operation(verified))
+            Err(_) if is_checked && !decisions.deferred_operations.is_empty() => {
+                return Err(decisions.defer_operation(verified));
             }
-            Err(error) => {
-                self.executor.draft.content.byte_count += REFUSAL_BYTES;
-                let signing = (key, operation.valid_until_ms);
-                let is_funded = self.is_sender_funded(&verified);
-                let refusals = &mut self.executor.refusals;
-                let error = refusals.record_refusal(client, is_funded, signing, error, time_ms);
-                if error.is_retriable() {
-                    decisions.mark_undecided(&verified, &error);
-                }
-                Err(error)
+            Err(error) if is_checked => {
+                self.record_refusal(client, &verified, (refused_ms, time_ms), error)
             }
+            // The signing has expired or has a record, which may not cover the later ones.
+            Err(error)
+                if refused_ms > operation.valid_until_ms
+                    && refused_ms >= time_ms
+                    && self.executor.refusals.check_signing(&key, refused_ms).is_ok() =>
+            {
+                let error = ApiError::from_recorded_refusal(error.code, refused_ms);
+                self.record_refusal(client, &verified, (refused_ms, time_ms), error)
+            }
+            Err(error) => error,
+        };
+        if error.is_retriable() {
+            decisions.mark_undecided(&verified, &error);
         }
+        Err(error)
+    }
+
+    /// Refuses the signings of a transfer id up to `refused_ms`. Returns `error`, or a retriable one.
+    fn record_refusal(
+        &mut self,
+        client: ClientId,
+        verified: &VerifiedOperation,
+        (refused_ms, time_ms): (u64, u64),
+        error: ApiError,
+    ) -> ApiError {
+        self.executor.draft.content.byte_count += REFUSAL_BYTES;
+        let (signing, is_funded) =
+            ((verified.get_key(), refused_ms), self.is_sender_funded(verified));
+        self.executor.refusals.record_refusal(client, is_funded, signing, error, time_ms)
     }
 
     /// Returns whether the sender holds the first token that it pays, or is the authority that the action needs.
     fn is_sender_funded(&mut self, verified: &VerifiedOperation) -> bool {
         let sender = verified.hashes.sender;
+        if verified.signed.operation.is_sweep() {
+            return sender == self.executor.token_authority;
+        }
         let token = match &verified.signed.operation.action {
             Action::Withdraw { outputs } => outputs.first().map(|output| output.token),
             Action::Transfer { token, .. }
@@ -173,7 +193,7 @@ impl Execution<'_> {
         operation.validate(operation.chain, self.rules.registry.get_chain_count())?;
         self.rules.registry.check_open_destinations(operation)?;
         let registry_version = self.executor.draft.content.registry_version;
-        self.rules.registry.check_upgrades(operation, registry_version)?;
+        self.rules.registry.check_upgrades(&verified.signed, registry_version)?;
         let timestamp_ms = self.executor.draft.content.timestamp_ms;
         if let Err(error) =
             self.executor.outflows.check_outputs(operation.get_outputs(), timestamp_ms)

@@ -32,7 +32,7 @@ impl AppliedView {
         for job in jobs {
             match job {
                 Job::Claims(job) => {
-                    let (source, mut covered_end) = (job.bundle.source.chain, Position(0));
+                    let (source, mut covered_end) = (job.get_nullifier_source(), Position(0));
                     for exit in &job.bundle.exits {
                         holdings.insert(exit.payment.token, Amount::ZERO);
                         if exit.position >= covered_end {

@@ -12,7 +12,7 @@ use crate::harness::{Network, Outcome, TIMEOUT, wait_until};
 use crate::kills::run_with_kills;
 
 impl Network {
-    fn wait_for_archived_cut(&self) {
+    pub(super) fn wait_for_archived_cut(&self) {
         let get_status = || self.run("status --deployment .").expect_json();
         let sequence = get_status()["checkpoint_sequence"].as_u64();
         wait_until("the archive has a complete cut", || {
@@ -62,7 +62,7 @@ fn find_chosen(report: &Value) -> &Value {
     report["choices"].as_array().unwrap().iter().find(|it| it["is_chosen"] == true).unwrap()
 }
 
-fn list_all_replicas() -> Vec<NodeId> {
+pub(super) fn list_all_replicas() -> Vec<NodeId> {
     let groups = [GroupId::Aggregator, GroupId::Chain(ChainId(0)), GroupId::Chain(ChainId(1))];
     groups.into_iter().flat_map(list_replicas).collect()
 }
@@ -73,8 +73,10 @@ async fn the_archive_rebuilds_one_chain_and_then_the_whole_network() {
     let network = start_network(&server).await;
     let mut paid = Payments::start(&network).stop().await;
     network.wait_for_archived_cut();
-    let text = network.run_text("status --deployment .").expect_text();
-    assert!(text.contains("log archive: the newest cut is"), "{text}");
+    for command in ["status --deployment .", "status"] {
+        let text = network.run_text(command).expect_text();
+        assert!(text.contains("log archive: the newest cut is"), "{text}");
+    }
     crate::monitoring::check_archiver_metrics(&network);
 
     server.kill_process();
@@ -82,6 +84,8 @@ async fn the_archive_rebuilds_one_chain_and_then_the_whole_network() {
     wait_until("status shows the outage", || {
         network.run("status --deployment .").expect_json()["archive"]["problem"].is_string()
     });
+    // A client learns nothing about the store but that it fails.
+    assert_eq!(network.run("status").expect_json()["archive"]["problem"], "the object store fails");
     network.assemble_backup("backup").expect_error(4, "NOT_READY", "cannot read the log archive");
     server.start_process();
 

@@ -6,6 +6,7 @@ mod object_store;
 mod other_software;
 mod policy;
 mod recovery;
+mod released_store;
 
 use buttonwood_client::generate_transfer_id;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, NodeId};

@@ -15,9 +15,11 @@ use buttonwood_runtime::ObjectStore;
 use tempfile::TempDir;
 
 use super::{Payments, get_replica};
+use crate::formats::list_files_recursively;
 use crate::harness::{Network, TIMEOUT, wait_until};
 
 const START_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/start-object-store");
+const GROUPS: [&str; 4] = ["aggregator", "archiver", "chain-0", "chain-1"];
 const ADMINISTRATOR_SECRET: &str = "administrator-secret";
 /// One role, with the permissions that the documents give a chain.
 const IAM_CONFIG: &str = r#"{
@@ -83,12 +85,53 @@ impl SeaweedFs {
         }
     }
 
+    pub fn get_endpoint(&self) -> String {
+        format!("http://{}", self.addresses[0])
+    }
+
+    /// Writes each group's credential to `directory/GROUP.toml`, and its objects to `directory/GROUP`.
+    pub async fn save_contents(&self, directory: &Path) {
+        for group in GROUPS {
+            let store = self.connect_to_prefix(group, "network".to_owned());
+            for (name, length) in store.list_objects(group).await.unwrap() {
+                let path = directory.join(&name);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, store.read_range(&name, 0..length).await.unwrap()).unwrap();
+            }
+            let file = format!("{group}.toml");
+            fs::copy(self.get_path("credentials").join(&file), directory.join(file)).unwrap();
+        }
+    }
+
+    /// Starts a new server with what [`Self::save_contents`] wrote.
+    pub async fn start_with_contents(directory: &Path) -> Self {
+        let server_directory = tempfile::tempdir().unwrap();
+        let credentials = server_directory.path().join("credentials");
+        fs::create_dir(&credentials).unwrap();
+        for file in GROUPS.map(|group| format!("{group}.toml")) {
+            fs::copy(directory.join(&file), credentials.join(file)).unwrap();
+        }
+        let server = Self::start_in(server_directory);
+        for group in GROUPS {
+            let store = server.connect_to_prefix(group, "network".to_owned());
+            for path in list_files_recursively(&directory.join(group)) {
+                let name = path.strip_prefix(directory).unwrap().to_str().unwrap();
+                store.create_object(name, fs::read(&path).unwrap().into()).await.unwrap();
+            }
+        }
+        server
+    }
+
     fn connect(&self, credential_group: &str, prefix_group: &str) -> S3Store {
+        self.connect_to_prefix(credential_group, format!("network/{prefix_group}"))
+    }
+
+    fn connect_to_prefix(&self, credential_group: &str, prefix: String) -> S3Store {
         let location = S3Location {
-            endpoint: format!("http://{}", self.addresses[0]),
+            endpoint: self.get_endpoint(),
             region: "us-east-1".to_owned(),
             bucket: "history".to_owned(),
-            prefix: format!("network/{prefix_group}"),
+            prefix,
         };
         let path = self.get_path(&format!("credentials/{credential_group}.toml"));
         open_object_store(location, &path).unwrap()
@@ -228,7 +271,7 @@ pub(super) async fn start_network(server: &SeaweedFs) -> Network {
 
 impl Network {
     /// Returns the bytes in the manifest of `group`, as its first replica knows them.
-    async fn read_cold_bytes(&self, group: GroupId) -> u64 {
+    pub(super) async fn read_cold_bytes(&self, group: GroupId) -> u64 {
         let (operator, replica) =
             (self.cluster.get_operator(), list_replicas(group).next().unwrap());
         get_replica_status(operator.get_endpoint(), replica)

@@ -4,6 +4,7 @@
 mod cases;
 mod chain_rules;
 mod history;
+mod refunds;
 
 use std::fs;
 use std::path::Path;

@@ -3,13 +3,18 @@
 pub mod interface_schema;
 mod newer_versions;
 mod recording;
+mod released_layouts;
 mod samples;
 mod source_schema;
 mod upgrade;
+mod version_2;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+
+pub use recording::{EXPECTED_FILE, pack_directory};
+pub use upgrade::{connect_to_cluster, unpack_deployment};
 
 const SCHEMA_FILE: &str = "schema.txt";
 
@@ -22,7 +27,7 @@ fn list_directory(directory: &Path) -> Vec<PathBuf> {
     Vec::from_iter(BTreeSet::from_iter(entries))
 }
 
-fn list_files_recursively(path: &Path) -> Vec<PathBuf> {
+pub fn list_files_recursively(path: &Path) -> Vec<PathBuf> {
     if !path.is_dir() {
         return vec![path.to_owned()];
     }
@@ -30,11 +35,16 @@ fn list_files_recursively(path: &Path) -> Vec<PathBuf> {
 }
 
 /// Returns each release's fixture directory.
-fn list_releases() -> Vec<PathBuf> {
+pub fn list_releases() -> Vec<PathBuf> {
     let mut releases = list_directory(&get_repository_root().join("fixtures"));
     releases.retain(|path| path.is_dir());
     assert!(!releases.is_empty(), "fixtures/ holds no release");
     releases
+}
+
+/// Returns the directory for this version's fixtures.
+pub fn get_fixture_directory() -> PathBuf {
+    get_repository_root().join("fixtures").join(env!("CARGO_PKG_VERSION"))
 }
 
 fn write_lines(path: &Path, lines: impl IntoIterator<Item = String>) {
@@ -66,8 +76,7 @@ fn every_released_definition_is_unchanged() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "writes to the repository; scripts/freeze-formats runs it"]
 async fn create_fixtures() {
-    let parent = get_repository_root().join("fixtures");
-    let release = parent.join(env!("CARGO_PKG_VERSION"));
+    let release = get_fixture_directory();
     assert!(!release.exists(), "{} is frozen; raise the version in Cargo.toml", release.display());
     let staging = tempfile::tempdir().unwrap();
     write_lines(&staging.path().join(SCHEMA_FILE), build_schema());

@@ -8,6 +8,7 @@ use buttonwood_client::{ErrorCode, Wallet, generate_transfer_id};
 use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, NodeId, Operation, Output, encode};
 use serde_json::{Value, json};
 
+use super::version_2;
 use crate::harness::{FIRST_POSITION, Network, TIMEOUT, TOKEN, wait_until};
 
 pub const ARCHIVE_FILE: &str = "network.tar.xz";
@@ -25,9 +26,15 @@ pub fn run_tar(arguments: &[&str], archive: &Path, directory: &Path) {
     assert!(command.status().expect("tar is installed").success(), "{command:?} failed");
 }
 
-fn list_replicas(network: &Network) -> Vec<NodeId> {
-    let nodes = network.cluster.get_deployment().list_nodes();
-    nodes.into_iter().filter(|node| node.get_group().is_some()).collect()
+pub fn pack_directory(directory: &Path, archive: &Path) {
+    let options = ["-cJ", "--sort=name", "--owner=0", "--group=0", "--exclude=node.log", "."];
+    run_tar(&options, archive, directory);
+}
+
+/// Leaves out the chains that the rounds retire.
+fn list_replicas() -> Vec<NodeId> {
+    let groups = [GroupId::Aggregator, GroupId::Chain(ChainId(0)), GroupId::Chain(ChainId(1))];
+    groups.into_iter().flat_map(buttonwood_protocol::list_replicas).collect()
 }
 
 /// Each flush or compaction writes the next version of the tables.
@@ -39,7 +46,7 @@ fn read_table_version(network: &Network, node: NodeId) -> u64 {
 
 /// Waits for a flush of every replica, and restarts it with a threshold that it will not reach.
 async fn flush_and_restart(network: &Network) {
-    let (cluster, replicas) = (&network.cluster, list_replicas(network));
+    let (cluster, replicas) = (&network.cluster, list_replicas());
     let versions = Vec::from_iter(replicas.iter().map(|node| read_table_version(network, *node)));
     for (&node, version) in replicas.iter().zip(versions) {
         // A flush that is already running, and its compaction, may write the next two versions.
@@ -155,9 +162,10 @@ fn record_outputs(network: &Network, mut commands: Vec<String>) -> Value {
     ]);
     let record_output = |command: String| {
         let mut output = network.run(&command).expect_json();
-        // A balance has the height at which it was read.
-        if command.starts_with("balance") {
-            output.as_object_mut().unwrap().remove("height");
+        // These have the height or the registry version at which they were read.
+        if ["balance", "wallet-state", "token rules"].iter().any(|name| command.starts_with(name)) {
+            let fields = output.as_object_mut().unwrap();
+            fields.retain(|name, _| name != "height" && name != "registry_version");
         }
         json!({ "command": command, "output": output })
     };
@@ -181,6 +189,7 @@ async fn write_backups(network: &Network) {
 /// Round 1 ends up in the tables and the archive, and round 2 only in the logs.
 pub async fn record_network(release: &Path) {
     let network = Network::start_with_spec(|spec| {
+        spec.chains.resize(4, spec.chains[1].clone());
         let settings = &mut spec.settings;
         for replication in [&mut settings.chain.replication, &mut settings.aggregator.replication] {
             (replication.flush_interval_bytes, replication.min_flush_interval_ms) = (1 << 10, 0);
@@ -192,6 +201,7 @@ pub async fn record_network(release: &Path) {
     fs::write(root.join("passphrase"), "test passphrase\n").unwrap();
     run("keygen encrypted.key --passphrase-file passphrase");
     let mut commands = run_round(&network, 1);
+    commands.extend(version_2::run_round(&network, 1));
     commands.push(run_payout(&network));
     run_withdrawals(&network, BULK_WITHDRAWAL_COUNT, 1000).await;
     run_withdrawals(&network, SMALL_WITHDRAWAL_COUNT, 1).await;
@@ -206,14 +216,16 @@ pub async fn record_network(release: &Path) {
     run(&format!("reconcile exports --state audit-state --network {network_id}"));
 
     flush_and_restart(&network).await;
-    let replicas = list_replicas(&network);
+    let replicas = list_replicas();
     let read_versions =
         || Vec::from_iter(replicas.iter().map(|node| read_table_version(&network, *node)));
     let flushed_versions = read_versions();
     commands.extend(run_round(&network, 2));
+    commands.extend(version_2::run_round(&network, 2));
     let outputs = record_outputs(&network, commands);
     let credited = 3 * 110 + 5 + 1003;
-    let debited = credited + 3 * 1000 + 1000 * BULK_WITHDRAWAL_COUNT + SMALL_WITHDRAWAL_COUNT;
+    let bulk_amount = 1000 * BULK_WITHDRAWAL_COUNT + SMALL_WITHDRAWAL_COUNT;
+    let debited = credited + 3 * 1000 + bulk_amount + 2 * version_2::ROUND_DEBIT;
     network.check_balances(debited, credited).await;
     let refused_operation = record_refusal(&network, credited).await;
     write_backups(&network).await;
@@ -229,6 +241,5 @@ pub async fn record_network(release: &Path) {
         "outputs": outputs,
     });
     fs::write(root.join(EXPECTED_FILE), format!("{expected:#}\n")).unwrap();
-    let options = ["-cJ", "--sort=name", "--owner=0", "--group=0", "--exclude=node.log", "."];
-    run_tar(&options, &release.join(ARCHIVE_FILE), root);
+    pack_directory(root, &release.join(ARCHIVE_FILE));
 }

@@ -12,8 +12,8 @@ use buttonwood_messages::chain::{ChainRequest, ChainService};
 use buttonwood_messages::checker::ForwardedCheckerService;
 use buttonwood_node::MembershipUpdate;
 use buttonwood_protocol::{
-    ClaimBundle, ClaimReceipt, DecodeError, Genesis, OperationReceipt, RegistryEntry,
-    SignedOperation, Witness, decode, encode,
+    Attestation, ClaimBundle, ClaimReceipt, DecodeError, EpochTransfers, Genesis, OperationReceipt,
+    ProtocolVersion, RegistryEntry, ReturnReceipt, SignedOperation, Witness, decode, encode,
 };
 use buttonwood_replication::fuzzing::ReplicaMessage;
 use buttonwood_transport::fuzzing::{ClientHelloBody, ServerHelloBody};
@@ -55,8 +55,36 @@ const CODECS: &[Codec] = &[
     build_codec::<OperationReceipt>("operation-receipt"),
     build_codec::<ClaimBundle>("claim-bundle"),
     build_codec::<ClaimReceipt>("claim-receipt"),
-    build_codec::<Witness>("witness"),
+    Codec { generate_samples: generate_witnesses, ..build_codec::<Witness>("witness") },
+    build_codec::<ReturnReceipt>("return-receipt"),
+    Codec { generate_samples: generate_attestations, ..build_codec::<Attestation>("attestation") },
+    Codec { generate_samples: generate_epochs, ..build_codec::<EpochTransfers>("epoch-transfers") },
 ];
+
+fn generate_values<T: Message>() -> impl Iterator<Item = T> {
+    generate_encodings::<T>().into_iter().map(|bytes| decode(&bytes).unwrap())
+}
+
+/// A later release may give another layout to a version that this one refuses.
+fn generate_witnesses() -> Vec<Vec<u8>> {
+    let mut samples = generate_encodings::<Witness>();
+    samples.retain(|bytes| ProtocolVersion::try_from(bytes[0]).is_ok());
+    samples
+}
+
+/// The generator never sets the high bit that announces returns, here and in the next function.
+fn generate_attestations() -> Vec<Vec<u8>> {
+    let values = generate_values::<Attestation>().zip(0..);
+    values.map(|(value, return_count)| encode(&Attestation { return_count, ..value })).collect()
+}
+
+fn generate_epochs() -> Vec<Vec<u8>> {
+    let returned_claims = Vec::from_iter(generate_values().take(2));
+    let values = generate_values::<EpochTransfers>();
+    values
+        .map(|it| encode(&EpochTransfers { returned_claims: returned_claims.clone(), ..it }))
+        .collect()
+}
 
 /// Writes one line for each sample: the codec's name and the bytes in hexadecimal.
 pub fn write_samples(release: &Path) {

@@ -18,9 +18,11 @@ const EXCLUDED_CRATES: [&str; 3] = ["bench", "rogue", "simulation"];
 const EXCLUDED_MODULES: [&str; 6] =
     ["fuzzing", "model", "next_version", "simulation", "testing", "tests"];
 const CONSTANT_TYPES: [&str; 3] = ["FileKind", "PackedTable<", "Table<"];
-const CONSTANT_SUFFIXES: [&str; 6] = ["_FORMAT", "_KEY", "_MAGIC", "_PREFIX", "_TAG", "_VERSION"];
+const CONSTANT_SUFFIXES: [&str; 8] =
+    ["_BIT", "_FLAG", "_FORMAT", "_KEY", "_MAGIC", "_PREFIX", "_TAG", "_VERSION"];
 /// By crate, the constants and aliases that shape a format, although no encoded type names them.
-const OTHER_NAMES: [(&str, &[&str]); 5] = [
+const OTHER_NAMES: [(&str, &[&str]); 6] = [
+    ("archiver", &["BASE_DIRECTORY", "LOG_DIRECTORY", "MAGIC"]),
     ("cli", &["EncryptedSeed"]),
     ("client", &["MAX_BATCH_ROWS"]),
     ("merkle", &["Hash"]),
@@ -244,5 +246,8 @@ pub fn describe_crates() -> Vec<String> {
             lines.extend(describe_crate(&directory).iter().map(|line| format!("{name} {line}")));
         }
     }
+    let layouts = syn::parse_file(include_str!("released_layouts.rs")).unwrap().items;
+    let structs = layouts.iter().filter(|item| matches!(item, Item::Struct(_)));
+    lines.extend(structs.flat_map(describe_item).map(|line| format!("protocol {line}")));
     lines
 }

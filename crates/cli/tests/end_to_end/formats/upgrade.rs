@@ -17,10 +17,14 @@ use super::recording::{ARCHIVE_FILE, EXPECTED_FILE, NETWORK_BACKUP, OPERATOR, ru
 use super::{get_repository_root, list_releases};
 use crate::harness::{EXECUTABLE, Network, TIMEOUT, TOKEN, run, wait_until};
 
-/// Unpacks the network, and moves each node to free ports as an operator would: with a new record.
 pub fn unpack_network(release: &Path) -> (TempDir, Deployment, LoopbackPorts) {
+    unpack_deployment(&release.join(ARCHIVE_FILE))
+}
+
+/// Unpacks `archive`, and moves each node to free ports as an operator would: with a new record.
+pub fn unpack_deployment(archive: &Path) -> (TempDir, Deployment, LoopbackPorts) {
     let directory = tempfile::tempdir().unwrap();
-    run_tar(&["-xJp", "--touch"], &release.join(ARCHIVE_FILE), directory.path());
+    run_tar(&["-xJp", "--touch"], archive, directory.path());
     let deployment = Deployment::open(directory.path()).unwrap();
     let mut ports = LoopbackPorts::new(PortRange::Temporary);
     for node in deployment.list_nodes() {
@@ -173,7 +177,7 @@ async fn start_upgraded_network(
         let group = node.get_group().unwrap();
         run(root, &format!("restore {group}.backup --config nodes/{node}/node.toml")).expect_text();
     }
-    let (urls, nodes) = (deployment.list_gateway_urls(), deployment.list_nodes());
+    let nodes = deployment.list_nodes();
     for &node in &nodes {
         let filter = Some("warn,buttonwood_chain=info,openraft=off".to_owned());
         deployment.edit_config(node, |config| config.log_filter = filter).unwrap();
@@ -191,6 +195,11 @@ async fn start_upgraded_network(
     cluster.check_nodes().unwrap();
     resumed.expect_text();
     cluster.wait_until_ready().await.unwrap();
+    connect_to_cluster(cluster, directory).await
+}
+
+pub async fn connect_to_cluster(cluster: LocalCluster, directory: TempDir) -> Network {
+    let (root, urls) = (directory.path(), cluster.get_deployment().list_gateway_urls());
     let client = Client::connect(&urls, ClientSettings::default()).await.unwrap();
     let [alice, bob] =
         ["alice.key", "bob.key"].map(|name| Wallet::new(read_key_file(&root.join(name)).unwrap()));

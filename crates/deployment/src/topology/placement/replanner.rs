@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use buttonwood_protocol::NodeId;
+use buttonwood_protocol::{ChainId, NodeId};
 
-use super::{
-    AGGREGATOR_COST_PER_CHAIN, Placer, compute_sequencer_cost, get_pool_cost, get_replica,
-};
+use super::{AGGREGATOR_COST_PER_CHAIN, Placer, get_pool_cost, get_replica};
 use crate::{HostRole, HostSpec, list_replicas};
 
 pub(crate) struct Replanner<'a> {
@@ -32,11 +30,16 @@ impl<'a> Replanner<'a> {
         nodes: &BTreeMap<NodeId, Option<String>>,
     ) -> Self {
         let total_weight: f64 = chain_weights.iter().copied().map(f64::from).sum();
+        let weights = (0..).map(ChainId).zip(chain_weights.iter().copied().map(f64::from));
+        let placer = Placer::new(hosts, weights);
         let compute_cost = |node: NodeId| match (node.get_chain(), HostRole::from_node(node)) {
             (Some(chain), _) => {
                 let weight =
                     chain_weights.get(chain.0 as usize).map_or(1.0, |weight| f64::from(*weight));
-                if counts_as_sequencer(node) { compute_sequencer_cost(weight) } else { weight }
+                match counts_as_sequencer(node) {
+                    true => placer.dominant_chains.compute_sequencer_cost(chain, weight),
+                    false => weight,
+                }
             }
             (_, HostRole::Aggregator) => AGGREGATOR_COST_PER_CHAIN * chain_weights.len() as f64,
             (_, role) => {
@@ -44,15 +47,9 @@ impl<'a> Replanner<'a> {
                 get_pool_cost(role) * total_weight / pool.count() as f64
             }
         };
-        let loads = vec![0.0; hosts.len()];
         let mut replanner = Self {
-            placer: Placer {
-                hosts,
-                sequencer_loads: loads.clone(),
-                loads,
-                host_indexes: BTreeMap::new(),
-            },
             costs: nodes.keys().map(|node| (*node, compute_cost(*node))).collect(),
+            placer,
             standby_loads: BTreeMap::new(),
             kept_hosts: BTreeMap::new(),
         };
@@ -87,6 +84,8 @@ impl<'a> Replanner<'a> {
             let is_better = match node {
                 NodeId::Gateway(_) => false,
                 _ if self.may_deadlock(node, target) => false,
+                _ if after == before && self.placer.is_reserved_host(node, source) => false,
+                _ if after == before && self.placer.is_reserved_host(node, target) => true,
                 _ if after == before => {
                     node.get_chain().is_some() && self.evens_load(node, source, target)
                 }
@@ -176,7 +175,10 @@ impl<'a> Replanner<'a> {
     }
 
     fn choose_host(&self, node: NodeId) -> usize {
-        let get_load = |host: usize| self.get_loads(node)[host] + self.costs[&node];
+        let get_load = |host: usize| match self.placer.is_reserved_host(node, host) {
+            true => 0.0,
+            false => self.get_loads(node)[host] + self.costs[&node],
+        };
         self.placer.choose_host(HostRole::from_node(node), &self.list_peer_hosts(node), get_load)
     }
 

@@ -22,7 +22,7 @@ pub fn list_actions(group: &Group, bounds: &Bounds, actions: &mut Vec<Action>) {
         }
     }
     list_disk_faults(group, bounds, actions);
-    if bounds.weakening == Some(Weakening::Demotion) {
+    if matches!(bounds.weakening, Some(Weakening::Demotion | Weakening::DemotionWithFixedVoters)) {
         // Only replica 2 is demoted. Process 3 replaces replica 0.
         for (process, voter) in [(0, 1), (1, 0), (1, 3)] {
             if voter < group.processes.len() {

@@ -220,7 +220,9 @@ impl Group {
                 self.processes[process].demoted_index = Some(DEMOTED_INDEX);
             }
             Action::Promote { process, voter } => {
-                self.are_connected(process, voter, bounds).then_some(())?;
+                let is_allowed = bounds.weakening != Some(Weakening::DemotionWithFixedVoters)
+                    || self.processes[voter].covered_process == Some(process as u8);
+                (is_allowed && self.are_connected(process, voter, bounds)).then_some(())?;
                 self.processes[voter].covered_process = None;
                 self.processes[process].demoted_index = None;
             }
@@ -315,6 +317,12 @@ impl Group {
             let prober = &self.processes[message.receiver];
             let (index, incarnation) = (usize::from(prober.index), prober.get_incarnation());
             if incarnations[index] < incarnation {
+                let sender = &self.processes[message.sender];
+                if bounds.weakening == Some(Weakening::DemotionWithFixedVoters)
+                    && (sender.demoted_index.is_some() || sender.covered_process.is_some())
+                {
+                    return None;
+                }
                 (incarnations[index], credentials[index]) = (incarnation, prober.get_credential());
             }
             let sender = &mut self.processes[message.sender];

@@ -34,6 +34,8 @@ enum Weakening {
     OnePeer,
     /// Two replicas may demote the third, and one that restarts then asks only the other.
     Demotion,
+    /// As `Demotion`, but only the same two processes promote the third, and answer no replacement until then.
+    DemotionWithFixedVoters,
     NoTermFloor,
     NoLogFloor,
     NoNonce,
@@ -274,6 +276,13 @@ fn asking_only_the_voters_is_safe_until_one_is_replaced() {
     assert_safe(bounds, 1);
     assert_safe(Bounds { max_term: 1, max_restart_count: 1, ..bounds }, 1);
     assert_unsafe(Bounds { max_term: 1, ..REPLACEMENT_THEN_ROLLBACK }, Weakening::Demotion);
+}
+
+/// This rule is safe, but a voter that dies during a demotion then costs its group a recovery.
+#[test]
+fn asking_only_the_voters_is_safe_if_neither_can_be_replaced() {
+    let weakening = Some(Weakening::DemotionWithFixedVoters);
+    assert_safe(Bounds { max_term: 1, weakening, ..REPLACEMENT_THEN_ROLLBACK }, 1);
 }
 
 #[test]

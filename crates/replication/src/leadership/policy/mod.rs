@@ -2,7 +2,8 @@
 //! accepts. It does no IO. See `journal/replication/leadership-follows-speed.md`.
 //!
 //! A leader leaves a host that stays clearly slower than a follower's, and returns to a preferred replica
-//! whose host is not slower. A move for speed waits for a minute after any other move.
+//! whose host is not slower. A move for speed waits for a minute after any other move, except that an idle
+//! group's move delays none for late work.
 
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,8 @@ pub(crate) enum MoveReason {
     Preference,
     Speed,
     Stall,
+    /// For speed, without late work. An idle host's measure says little about its speed under load.
+    Idle,
 }
 
 impl std::fmt::Display for MoveReason {
@@ -130,8 +133,9 @@ pub(crate) enum Action {
 pub(crate) struct LeaderPolicy {
     own_index: u8,
     tick_interval: Duration,
-    /// The earliest move for speed, and the earliest return to a preferred replica.
+    /// The earliest move for speed with late work, without it, and the earliest return to a preferred replica.
     next_move_time: Instant,
+    next_idle_move_time: Instant,
     next_return_time: Instant,
     return_delay_factor: u32,
     /// When this replica last handed over to a preferred one, until it leads again.
@@ -179,6 +183,7 @@ impl LeaderPolicy {
             own_index,
             tick_interval,
             next_move_time: now,
+            next_idle_move_time: now,
             next_return_time: now,
             return_delay_factor: 0,
             returned_at: None,
@@ -242,7 +247,7 @@ impl LeaderPolicy {
     }
 
     fn record_move(&mut self, reason: MoveReason, now: Instant) {
-        self.next_move_time = now + MIN_MOVE_INTERVAL;
+        self.next_idle_move_time = now + MIN_MOVE_INTERVAL;
         if reason != MoveReason::Preference {
             if now >= self.next_return_time + RETURN_BACKOFF_RESET_TIME {
                 self.return_delay_factor = 0;
@@ -250,7 +255,10 @@ impl LeaderPolicy {
             self.return_delay_factor = (2 * self.return_delay_factor).clamp(1, MAX_BACKOFF_FACTOR);
             self.next_return_time = now + MIN_MOVE_INTERVAL * self.return_delay_factor;
             let factor = (self.return_delay_factor / 2).clamp(1, MAX_MOVE_INTERVAL_FACTOR);
-            self.next_move_time = now + MIN_MOVE_INTERVAL * factor;
+            self.next_idle_move_time = now + MIN_MOVE_INTERVAL * factor;
+        }
+        if reason != MoveReason::Idle {
+            self.next_move_time = self.next_idle_move_time;
         }
     }
 
@@ -269,6 +277,9 @@ impl LeaderPolicy {
             MoveReason::Preference => !own.is_slower(offer.host, cores),
             MoveReason::Speed => {
                 now >= self.next_move_time && own.is_clearly_faster(offer.host, cores)
+            }
+            MoveReason::Idle => {
+                now >= self.next_idle_move_time && own.is_clearly_faster(offer.host, cores)
             }
             MoveReason::Stall => own.is_clearly_faster(offer.host, cores),
         };
@@ -320,21 +331,26 @@ impl LeaderPolicy {
             true => BUSY_OBSERVATION_TIME,
             false => QUIET_OBSERVATION_TIME,
         };
-        let is_ready = |index: &u8| {
-            let follower = term.followers[usize::from(*index)];
-            let Some((time, committed_index)) = follower.faster_since else { return false };
+        let find_reason = |index: u8| {
+            let follower = term.followers[usize::from(index)];
+            let (time, committed_index) =
+                follower.faster_since.filter(|_| follower.caught_up_count > 0)?;
             let entry_count = observation.committed_index.saturating_sub(committed_index);
             let has_late_work = now >= time + min_duration
                 && entry_count as f64 >= MIN_ENTRIES_PER_SECOND * min_duration.as_secs_f64()
                 && entry_count as f64 >= MIN_ENTRIES_PER_SECOND * (now - time).as_secs_f64();
             let is_lasting = follower.faster_count >= IDLE_OBSERVATION_TICK_COUNT;
-            follower.caught_up_count > 0
-                && (is_stalled
-                    || now >= self.next_move_time && (has_haste || has_late_work || is_lasting))
+            if is_stalled {
+                Some(MoveReason::Stall)
+            } else if now >= self.next_move_time && (has_haste || has_late_work) {
+                Some(MoveReason::Speed)
+            } else {
+                (now >= self.next_idle_move_time && is_lasting).then_some(MoveReason::Idle)
+            }
         };
-        let candidates = list_peers(self.own_index).filter(is_ready);
-        let successor = candidates.min_by_key(|index| term.slow_follower == Some(*index))?;
-        Some((successor, if is_stalled { MoveReason::Stall } else { MoveReason::Speed }))
+        let candidates =
+            list_peers(self.own_index).filter_map(|index| Some((index, find_reason(index)?)));
+        candidates.min_by_key(|(index, _)| term.slow_follower == Some(*index))
     }
 
     /// A worse replica does not get the leadership while a better one is becoming stable.

@@ -287,6 +287,22 @@ fn idle_group_leaves_a_slow_host_sooner_once_it_has_work() {
 }
 
 #[test]
+fn idle_move_delays_another_idle_move_but_none_for_late_work() {
+    let mut network = Network::new(0.1);
+    network.groups[0].entries_per_second = 0;
+    network.foreign_cores[0] = 16.0;
+    network.run_for(14);
+    let group = &network.groups[0];
+    let new_host = group.hosts[usize::from(group.leader)];
+    (network.foreign_cores[0], network.foreign_cores[new_host]) = (0.0, 16.0);
+    network.run_for(20);
+    assert!(matches!(network.groups[0].moves[..], [(_, MoveReason::Idle)]));
+    network.groups[0].entries_per_second = 20;
+    network.run_for(6);
+    assert!(matches!(network.groups[0].moves[..], [(_, MoveReason::Idle), (_, MoveReason::Speed)]));
+}
+
+#[test]
 fn stalled_leader_moves_after_3_s_even_after_a_move_but_only_to_a_clearly_faster_host() {
     let mut network = Network::new(1.0);
     network.groups[0].is_stalled = true;

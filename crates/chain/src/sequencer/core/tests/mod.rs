@@ -36,17 +36,15 @@ fn oldest_job_sets_the_deadline_and_later_jobs_cause_no_action() {
 
 #[test]
 fn prefetched_credits_add_to_the_stored_balance() {
-    let mut driver = Driver::start(build_settings(), &[3; 300]);
-    (0..300).for_each(|index| drop(driver.run_command(&format!("deliver {index}"))));
+    let mut driver = Driver::start(build_settings(), &[3; 500]);
+    (0..500).for_each(|index| drop(driver.run_command(&format!("deliver {index}"))));
     // The first chunk is verified last, so that one task gets the credits of all.
-    for command in ["verify 4", "verify 3", "verify 2", "verify 1"] {
-        driver.check_transcript(false, command);
-    }
-    driver.check_transcript(false, "verify 0 -> execute 285 jobs");
+    driver.check_transcript(false, "verify 1");
+    driver.check_transcript(false, "verify 0 -> execute 456 jobs");
     for command in ["execute", "close", "commit"] {
         driver.run_command(command);
     }
-    assert_eq!(driver.get_balance(), BALANCE + 900);
+    assert_eq!(driver.get_balance(), BALANCE + 1_500);
 }
 
 #[test]

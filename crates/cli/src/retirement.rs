@@ -1,0 +1,356 @@
+//! `export-retirement`, `operator retire-chain` and `refund`: the end of a closed chain.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use buttonwood_audit::{ExportReader, RetirementBuilder, RetirementFile};
+use buttonwood_client::{
+    ApiError, Client, DESTINATION_TIMEOUT, ErrorCode, RefundTotals, RetryPolicy,
+};
+use buttonwood_deployment::{NetworkBackup, RegistryAdmin};
+use buttonwood_protocol::{ChainId, ClaimBundle, EpochHeader, FinalState, NullifierSet, Registry};
+use clap::{Args, Subcommand};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use crate::arguments::GlobalOptions;
+use crate::backup::convert_backup_error;
+use crate::connection::{confirm_registry, connect};
+use crate::failure::{Failure, FailureClass, IoContext};
+use crate::operator::add_publication;
+use crate::output::{OutputFile, print_notice};
+use crate::views::add_amount;
+
+const MAX_CONCURRENT_CHAINS: usize = 8;
+const MAX_CONCURRENT_CLAIMS: usize = 4;
+
+#[derive(Subcommand)]
+pub enum RetirementCommand {
+    /// Write the retirement file of a closed chain, which `operator retire-chain` and `refund` need
+    ExportRetirement {
+        #[arg(long, env = "BUTTONWOOD_CHAIN")]
+        chain: ChainId,
+        #[arg(long, value_name = "FILE")]
+        output_file: PathBuf,
+        /// The chain's exports from its first epoch on, in any order [default: read its replicas]
+        #[arg(value_name = "EXPORT_FILE")]
+        export_files: Vec<PathBuf>,
+    },
+    /// Refund the transfers that a retired chain has not credited, and claim its own; it needs no key
+    Refund {
+        #[arg(value_name = "RETIREMENT_FILE")]
+        retirement_file: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct RetireArguments {
+    chain: ChainId,
+    /// From `export-retirement`
+    #[arg(long, value_name = "FILE", required_unless_present = "force")]
+    retirement_file: Option<PathBuf>,
+    /// A backup of the network from after `close-chain`
+    #[arg(long, value_name = "DIRECTORY", required_unless_present = "force")]
+    backup_directory: Option<PathBuf>,
+    /// Retire it although its wallets may still hold tokens, which nobody can move afterwards
+    #[arg(long)]
+    strand_balances: bool,
+    /// Retire it without a retirement file or a backup. Without the file, nothing is refunded until
+    /// someone runs `refund`, and its balances are not checked
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run_command(
+    command: RetirementCommand,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    match command {
+        RetirementCommand::ExportRetirement { chain, output_file, export_files } => {
+            export_retirement(chain, &output_file, &export_files, options).await
+        }
+        RetirementCommand::Refund { retirement_file } => {
+            let client = connect(options).await?;
+            let registry = confirm_registry(&client).await?;
+            let file = read_file(&retirement_file, &registry)?;
+            if !registry.is_chain_retired(file.header.chain) {
+                let message = format!("chain {} is not retired", file.header.chain);
+                return Err(Failure::from_code(ErrorCode::PreconditionFailed, message));
+            }
+            settle_exits(&client, &file, json!({ "chain": file.header.chain.0 })).await
+        }
+    }
+}
+
+fn read_file(path: &Path, registry: &Registry) -> Result<RetirementFile, Failure> {
+    let bytes = std::fs::read(path).with_action(format_args!("read {}", path.display()))?;
+    let refuse = |cause| report_unusable_file(format!("{}: {cause}", path.display()));
+    let file = RetirementFile::decode(&bytes).map_err(|error| refuse(error.to_string()))?;
+    if file.network != registry.get_network() {
+        return Err(refuse(format!("it is of network {}", file.network)));
+    }
+    Ok(file)
+}
+
+fn report_unusable_file(message: String) -> Failure {
+    Failure::new(FailureClass::Verification, "RETIREMENT_FILE_UNUSABLE", message)
+}
+
+fn open_nullifiers(file: &RetirementFile, header: &EpochHeader) -> Result<NullifierSet, Failure> {
+    file.open_nullifiers(header).ok_or_else(|| {
+        report_unusable_file(format!(
+            "the data ends at height {}, and does not have the claims of chain {} at its last height, {}",
+            file.header.height, header.chain, header.height
+        ))
+    })
+}
+
+async fn fetch_closed_header(client: &Client, chain: ChainId) -> Result<EpochHeader, Failure> {
+    let message = match client.fetch_latest_registry().await?.get_chain(chain) {
+        None => {
+            let message = format!("chain {chain} is not in the registry");
+            return Err(Failure::from_code(ErrorCode::UnknownChain, message));
+        }
+        Some(record) if record.is_closed => match client.fetch_certified_header(chain).await? {
+            Some(header) => return Ok(header),
+            None => {
+                return Err(Failure::from_code(
+                    ErrorCode::ChainStopped,
+                    "the aggregator is halted",
+                ));
+            }
+        },
+        Some(_) => format!("chain {chain} is not closed; run `operator close-chain {chain}` first"),
+    };
+    Err(Failure::from_code(ErrorCode::PreconditionFailed, message))
+}
+
+fn open_export(path: &Path) -> Result<BufReader<File>, Failure> {
+    File::open(path).map(BufReader::new).with_action(format_args!("read {}", path.display()))
+}
+
+async fn read_exports<'a>(
+    client: &'a Client,
+    chain: ChainId,
+    paths: &[PathBuf],
+) -> Result<RetirementBuilder<'a>, Failure> {
+    let mut exports = Vec::new();
+    for path in paths {
+        let (_, header) = ExportReader::open(open_export(path)?)?;
+        if header.origin.chain_genesis.chain != chain {
+            let message = format!("{} is not an export of chain {chain}", path.display());
+            return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+        }
+        exports.push((header.base_height, path));
+    }
+    exports.sort();
+    let (_, first_header) = ExportReader::open(open_export(exports[0].1)?)?;
+    let mut builder = RetirementBuilder::new(client, &first_header.origin)?;
+    for (_, path) in exports {
+        builder.add_export(open_export(path)?).await?;
+    }
+    Ok(builder)
+}
+
+async fn export_retirement(
+    chain: ChainId,
+    path: &Path,
+    export_files: &[PathBuf],
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let (output, client) = (OutputFile::create(path)?, &connect(options).await?);
+    let header = fetch_closed_header(client, chain).await?;
+    let gap_client = &client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+    let (registry, mut unanswered_chains) = (client.get_registry(), Vec::new());
+    let is_admitted = registry.get_chain(chain).is_some_and(|it| it.admitted_version.0 > 0);
+    let file = if is_admitted && header.height.0 == 0 {
+        // It has never started, so it may have no replica to read.
+        let (holdings, nullifiers, unclaimed_exits) = Default::default();
+        let (network, header) = (registry.get_network(), header.clone());
+        RetirementFile { network, header, holdings, nullifiers, unclaimed_exits }
+    } else {
+        let builder = match export_files {
+            [] => RetirementBuilder::download(gap_client, client, chain).await?,
+            paths => read_exports(gap_client, chain, paths).await?,
+        };
+        unanswered_chains.extend(builder.unanswered_chains.iter().map(|chain| chain.0));
+        builder.finish()
+    };
+    open_nullifiers(&file, &header)?;
+    if file.header.get_next_position() != header.get_next_position() {
+        print_notice(&format!(
+            "the exports end at height {}, so the file proves none of the chain's later exits",
+            file.header.height
+        ));
+    }
+    let written = output.get_file().write_all(&file.encode());
+    written.with_action(format_args!("write {}", path.display()))?;
+    output.finish()?;
+    let holdings = file.holdings.iter().map(|it| add_amount(json!({}), it.0, it.1, &registry));
+    Ok(json!({
+        "chain": chain.0,
+        "height": file.header.height.0,
+        "final_height": header.height.0,
+        "holdings": Vec::from_iter(holdings),
+        "unclaimed_exit_count": file.unclaimed_exits.iter().map(|it| it.exits.len()).sum::<usize>(),
+        "unanswered_chains": (!unanswered_chains.is_empty()).then_some(unanswered_chains),
+        "retirement_file": path.display().to_string(),
+    }))
+}
+
+fn refuse_retirement(message: String) -> Failure {
+    Failure::new(FailureClass::Refused, "CHANGE_REFUSED", message)
+}
+
+/// A recovery keeps the retirement, and makes the chain's header in the backup its last.
+fn check_backup(directory: &Path, chain: ChainId, registry: &Registry) -> Result<(), Failure> {
+    let backup = NetworkBackup::open(directory, Some(registry.get_network()))
+        .map_err(convert_backup_error)?;
+    let cut = backup.get_cut();
+    let (_, key_version) = registry.get_checkpoint_key(cut.sequence);
+    if cut.registry_version >= key_version
+        && registry.is_chain_closed_since(chain, cut.registry_version)
+    {
+        return Ok(());
+    }
+    Err(refuse_retirement(format!(
+        "the backup in {} precedes the closing of chain {chain}, or is void, so a recovery could strand \
+         its balances; run `deploy backup` now",
+        directory.display()
+    )))
+}
+
+pub async fn retire_chain(
+    admin: &mut RegistryAdmin,
+    arguments: RetireArguments,
+    options: &GlobalOptions,
+) -> Result<Value, Failure> {
+    let RetireArguments { chain, retirement_file, backup_directory, strand_balances, .. } =
+        arguments;
+    admin.check_retirement(chain).map_err(Failure::from_admin_error)?;
+    let (client, registry) = (connect(options).await?, admin.get_registry());
+    let file = retirement_file.map(|path| read_file(&path, registry)).transpose()?;
+    let is_retired = registry.is_chain_retired(chain);
+    if let Some(file) = &file {
+        if file.header.chain != chain {
+            return Err(report_unusable_file(format!(
+                "the file is of chain {}",
+                file.header.chain
+            )));
+        }
+        let header = fetch_closed_header(&client, chain).await?;
+        open_nullifiers(file, &header)?;
+        let is_empty = file.holdings.is_empty() && file.header.balance_root == header.balance_root;
+        if !(is_empty || strand_balances || is_retired) {
+            return Err(refuse_retirement(format!(
+                "the file does not show that chain {chain} is empty; resume it and empty it, or pass --strand-balances"
+            )));
+        }
+    }
+    if let Some(directory) = backup_directory.filter(|_| !is_retired) {
+        check_backup(&directory, chain, registry)?;
+    }
+    admin.retire_chain(chain).await.map_err(Failure::from_admin_error)?;
+    let report =
+        json!({ "chain": chain.0, "registry_version": admin.get_registry().get_version().0 });
+    let report = add_publication(report, admin.publish().await);
+    let Some(file) = file else {
+        print_notice(
+            "nothing is refunded until someone runs `refund` with the chain's retirement file",
+        );
+        return Ok(report);
+    };
+    let result = settle_exits(&client, &file, report).await;
+    result.map_err(|failure| failure.with_note(format!("chain {chain} is retired")))
+}
+
+/// Adds to `report` the refunds of the exits to the chain of `file`, and the claims of its own.
+async fn settle_exits(
+    client: &Client,
+    file: &RetirementFile,
+    mut report: Value,
+) -> Result<Value, Failure> {
+    let (chain, registry) = (file.header.chain, client.fetch_latest_registry().await?);
+    let state = &client.fetch_final_state(chain).await?;
+    let nullifiers = &Mutex::new(open_nullifiers(file, &state.header)?);
+    let chains = (0..registry.get_chain_count()).map(ChainId);
+    let (external_chains, sources): (Vec<_>, Vec<_>) = chains
+        .filter(|source| *source != chain && !registry.is_chain_retired(*source))
+        .partition(|source| registry.lacks_replicas(*source));
+    let refunds =
+        stream::iter(sources).map(|source| refund_source(client, source, (state, nullifiers)));
+    let refunds: Vec<_> = refunds.buffered(MAX_CONCURRENT_CHAINS).collect().await;
+    let mut bundles = BTreeMap::<_, Vec<_>>::new();
+    for bundle in &file.unclaimed_exits {
+        if !registry.lacks_replicas(bundle.destination) {
+            bundles.entry(bundle.destination).or_default().push(bundle);
+        }
+    }
+    let claims =
+        stream::iter(bundles).map(|(chain, bundles)| claim_bundles(client, chain, bundles));
+    let claims: Vec<_> = claims.buffered(MAX_CONCURRENT_CHAINS).collect().await;
+    let refunds = Vec::from_iter(refunds.into_iter().flatten());
+    let failed_count = refunds.iter().chain(&claims).filter(|row| !row["error"].is_null()).count();
+    report["refunds"] = refunds.into();
+    report["claims"] = claims.into();
+    if !external_chains.is_empty() {
+        report["external_chains"] = external_chains.iter().map(|chain| chain.0).collect();
+    }
+    if failed_count == 0 {
+        return Ok(report);
+    }
+    let message = format!(
+        "{failed_count} rows of the report have an error; repeat `refund` once its cause has ended"
+    );
+    Err(Failure::new(FailureClass::Incomplete, "REFUND_INCOMPLETE", message)
+        .with_partial_report(report))
+}
+
+/// Returns `None` if the retired chain has claimed every exit of `source`.
+async fn refund_source(
+    client: &Client,
+    source: ChainId,
+    destination: (&FinalState, &Mutex<NullifierSet>),
+) -> Option<Value> {
+    let totals = Mutex::default();
+    let error = client.refund_exits(source, destination, &totals).await.err();
+    let totals = totals.into_inner();
+    (error.is_some() || totals != RefundTotals::default()).then(|| {
+        json!({
+            "source": source.0,
+            "refunded_count": totals.refunded_count,
+            "new_count": totals.new_count,
+            "stranded_count": totals.stranded_count,
+            "error": error.map(|error| error.to_string()),
+        })
+    })
+}
+
+/// A refusal does not stop the other claims. Any other failure does, so that a chain that is down costs one timeout.
+async fn claim_bundles(client: &Client, destination: ChainId, bundles: Vec<&ClaimBundle>) -> Value {
+    let exit_count: usize = bundles.iter().map(|bundle| bundle.exits.len()).sum();
+    let (mut credited_count, mut returned_count, mut last_error) = (0, 0, None::<ApiError>);
+    let mut answers =
+        stream::iter(bundles).map(|it| client.claim(it)).buffer_unordered(MAX_CONCURRENT_CLAIMS);
+    while let Some(answer) = answers.next().await {
+        for result in answer.unwrap_or_else(|error| vec![Err(error)]) {
+            match result {
+                Ok(_) => credited_count += 1,
+                Err(error) if error.return_receipt.is_some() => returned_count += 1,
+                Err(error) => last_error = Some(error),
+            }
+        }
+        if last_error.as_ref().is_some_and(ApiError::is_retriable) {
+            break;
+        }
+    }
+    json!({
+        "destination": destination.0,
+        "credited_count": credited_count,
+        "unclaimed_count": exit_count - credited_count - returned_count,
+        "error": last_error.map(|error| error.to_string()),
+    })
+}
