@@ -28,7 +28,7 @@ use crate::{ApiServer, explorer, unary};
 const SUBMIT_STREAM_PATHS: [&str; 2] =
     ["/buttonwood.v1.Buttonwood/SubmitStream", "/buttonwood.v1.Buttonwood/SubmitPacked"];
 const SUBSCRIPTION_METHODS: [&str; 2] = ["/SubscribeExits", "/SubscribeCredits"];
-const OTHER_STREAM_METHODS: [&str; 2] = ["/WaitForCredits", "/SubmitStream"];
+const OTHER_STREAM_METHODS: [&str; 3] = ["/WaitForCredits", "/SubmitStream", "/SubmitPacked"];
 /// With the value `no`, nginx and other proxies pass each message of a stream on at once.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// Their responses have the genesis, from which a client reports another network itself.
@@ -99,9 +99,9 @@ async fn answer_request(
             return build_error(to_connect_error(error.into()), content_type, None);
         }
     };
-    let is_among = |methods: [&str; 2]| methods.iter().any(|it| request.uri().path().ends_with(it));
-    let is_subscription = is_among(SUBSCRIPTION_METHODS);
-    let is_stream = is_subscription || is_among(OTHER_STREAM_METHODS);
+    let is_among = |methods: &[&str]| methods.iter().any(|it| request.uri().path().ends_with(it));
+    let is_subscription = is_among(&SUBSCRIPTION_METHODS);
+    let is_stream = is_subscription || is_among(&OTHER_STREAM_METHODS);
     let account = if is_subscription { &client.subscription_bytes } else { &client.response_bytes };
     if request.method() != Method::POST
         && let Some(page) = Box::pin(explorer::serve_request(
@@ -218,6 +218,7 @@ impl Exchange<'_> {
         let gate = &server.clients.request_gate;
         let turn = gate.admit_request(client.id, head.uri.path(), body.len(), self.queue_deadline);
         let queue_time = turn.await.inspect_err(|_| server.count_refusal("cpu_delay"))?;
+        server.gateway.access.refresh_requirement().await;
         let Some(message @ (encoding, _)) = unary::extract_message(server, &head, &body) else {
             head.extensions.insert(queue_time);
             return Box::pin(self.call_library(Request::from_parts(head, Full::new(body)))).await;
@@ -261,6 +262,7 @@ impl Exchange<'_> {
         let request = request.map(|body| {
             StreamBody::new(BodyStream::new(body.map_err(io::Error::other)).map(charge_frame))
         });
+        self.server.gateway.access.refresh_requirement().await;
         self.call_library(request).await
     }
 

@@ -128,15 +128,20 @@ async fn start_server(
     let listener = host.listen(address).await;
     let listener =
         listener.map_err(|error| ApiStartError::Listen { address: address.to_owned(), error })?;
-    let is_replica = replica.is_some();
+    let (is_replica, endpoint) = (replica.is_some(), context.endpoint.clone());
     let backend = match replica {
         Some((chain, call)) => NodeBackend::new_local(context, chain, call),
         None => NodeBackend::new_routed(context),
     };
     let api_keys_file = settings.api_keys_file.clone();
     let server = ApiServer::new(Arc::new(backend), settings, tls, is_replica);
+    if !is_replica {
+        access::serve_key_requirement(&endpoint, api_keys_file.is_some());
+    }
     if let Some(path) = api_keys_file {
         server.gateway.access.follow_file(path, host).map_err(ApiStartError::Settings)?;
+    } else if is_replica {
+        server.gateway.access.follow_gateways(endpoint);
     }
     if let Some(certificate) = certificate {
         server.gateway.tls_certificate.get_or_init(|| certificate);

@@ -11,13 +11,13 @@ use connectrpc::{
     CodecFormat, ConnectError, ConnectRpcService, InboundStream, Limits, Payload, Protocol,
     RequestContext, Response, ServiceRequest, ServiceResult, ServiceStream,
 };
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 
-use crate::access::{AccessRule, Scope};
+use crate::access::{AccessRule, Grant};
 use crate::clients::{Client, QueueTime, Reservation};
 use crate::deadlines::{Deadlines, TimedRequest};
 use crate::decoded_size;
-use crate::gateway::Gateway;
+use crate::gateway::{CallResult, Gateway};
 use crate::transfer_page::EncodedPage;
 
 /// Each `{}` in a list decodes to up to 1 KB, and only protobuf's decoder bounds that itself. A
@@ -81,16 +81,25 @@ fn check_json_containers(payload: &Payload) -> Result<(), ConnectError> {
 }
 
 impl ApiService {
-    /// Returns the client of a request that its API key allows, and the chains that it may read.
+    /// Returns the client of a request that its API key allows, and what the key grants.
     fn authorize_call<'a>(
         &self,
         context: &'a RequestContext,
         request: &impl AccessRule,
-    ) -> Result<(&'a Client, Scope), ConnectError> {
+    ) -> Result<(&'a Client, Grant), ConnectError> {
         let client: &Client =
             context.extensions().get().expect("every request is tagged with its client");
-        let scope = self.0.access.authorize_request(client.credential, request);
-        Ok((client, scope.map_err(|error| to_connect_error(error.into()))?))
+        let grant = self.0.access.authorize_request(client.credential, request);
+        Ok((client, grant.map_err(|error| to_connect_error(error.into()))?))
+    }
+
+    fn build_stream_response<T: Send + 'static>(
+        &self,
+        grant: Grant,
+        responses: impl Stream<Item = CallResult<T>> + Send + 'static,
+    ) -> ServiceResult<ServiceStream<T>> {
+        let responses = self.0.access.clone().guard_stream(grant, responses);
+        Ok(Response::stream(responses.map_err(to_connect_error)))
     }
 }
 
@@ -115,11 +124,12 @@ macro_rules! forward_unary_calls {
             request: ServiceRequest<'_, proto::$request>,
         ) -> ServiceResult<proto::$response> {
             let request = request.to_owned_message();
-            let (client, _scope) = self.authorize_call(&context, &request)?;
-            $(let $scope = &_scope;)?
+            let (client, grant) = self.authorize_call(&context, &request)?;
+            $(let $scope = &grant.scope;)?
             $(let _reservation = reserve_bytes(client, decoded_size::$measure(&request))?;)?
             $(let $deadlines = compute_deadlines(request.get_timeout_ms(), &context);)?
             let response = self.0.$handler(client.id, request $(, $deadlines)? $(, $scope)?).await;
+            self.0.access.check_grant(&grant).map_err(|error| to_connect_error(error.into()))?;
             response.map(Response::new).map_err(to_connect_error)
         }
     )*};
@@ -133,16 +143,11 @@ macro_rules! forward_subscriptions {
             request: ServiceRequest<'_, proto::SubscribeRequest>,
         ) -> ServiceResult<ServiceStream<EncodedPage>> {
             let request = request.to_owned_message();
-            let client = self.authorize_call(&context, &request)?.0.clone();
-            let (access, credential, rule) = (self.0.access.clone(), client.credential, request.clone());
+            let (client, grant) = self.authorize_call(&context, &request)?;
             let protocol = Protocol::detect(context.headers());
             let format = protocol.map_or(CodecFormat::Proto, |protocol| protocol.codec_format);
-            let responses = self.0.clone().subscribe(client, TransferKind::$kind, request, format);
-            let responses = responses.map_err(to_connect_error)?.map(move |page| {
-                access.authorize_request(credential, &rule)?;
-                page
-            });
-            Ok(Response::stream(responses.map_err(to_connect_error)))
+            let responses = self.0.clone().subscribe(client.clone(), TransferKind::$kind, request, format);
+            self.build_stream_response(grant, responses.map_err(to_connect_error)?)
         }
     )*};
 }
@@ -154,15 +159,14 @@ macro_rules! forward_streams {
             context: RequestContext,
             requests: InboundStream<proto::$request>,
         ) -> ServiceResult<ServiceStream<proto::$response>> {
-            let (client, _) = self.authorize_call(&context, &proto::$request::default())?;
+            let (client, grant) = self.authorize_call(&context, &proto::$request::default())?;
             let (access, credential) = (self.0.access.clone(), client.credential);
             let requests = requests.map(move |request| {
                 let request = request.map_err(|error| convert_connect_error(&error))?.to_owned_message();
                 access.authorize_request(credential, &request)?;
                 Ok(request)
             });
-            let responses = self.0.clone().$method(client.id, requests);
-            Ok(Response::stream(responses.map_err(to_connect_error)))
+            self.build_stream_response(grant, self.0.clone().$method(client.id, requests))
         }
     )*};
 }
@@ -249,10 +253,10 @@ impl proto::Buttonwood for ApiService {
         request: ServiceRequest<'_, proto::WaitForCreditsRequest>,
     ) -> ServiceResult<ServiceStream<proto::WaitForCreditsResponse>> {
         let request = request.to_owned_message();
-        let client = self.authorize_call(&context, &request)?.0.id;
+        let (client, grant) = self.authorize_call(&context, &request)?;
         let deadlines = compute_deadlines(request.timeout_ms, &context);
-        let responses = self.0.clone().wait_for_credits(client, request, deadlines);
-        Ok(Response::stream(responses.map_err(to_connect_error)?.map(Ok)))
+        let responses = self.0.clone().wait_for_credits(client.id, request, deadlines);
+        self.build_stream_response(grant, responses.map_err(to_connect_error)?.map(Ok))
     }
 }
 

@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use buttonwood_client::{Client, ClientSettings, ErrorCode};
 use buttonwood_gateway::GatewaySettings;
-use buttonwood_protocol::{ChainId, ClaimMode, Height, NodeId, TransferKind, encode};
+use buttonwood_protocol::{ChainId, ClaimMode, GroupId, Height, NodeId, TransferKind, encode};
 use serde_json::{Value, json};
 
 use crate::curl::{Response, run_curl};
@@ -217,4 +217,49 @@ async fn a_chain_key_pays_and_exports_its_chain_until_it_is_revoked() {
         }
     };
     assert_eq!(error.code, ErrorCode::Unauthenticated);
+}
+
+/// Returns the error code of a read without a key at each replica of chain 0.
+fn read_from_replicas(network: &Network) -> [Option<String>; 3] {
+    [0, 1, 2].map(|index| {
+        let replica = NodeId::Replica { group: GroupId::Chain(ChainId(0)), index };
+        let url = network.cluster.get_deployment().get_public_url(replica).unwrap();
+        let url = format!("{url}/buttonwood.v1.Buttonwood/GetReplicaStatus");
+        let request = json!({ "chain": 0, "replicaIndex": index }).to_string();
+        let body: Value =
+            serde_json::from_str(&run_curl(&url, &["--json", &request]).unwrap().body).unwrap();
+        body["details"][0]["debug"]["code"].as_str().map(str::to_owned)
+    })
+}
+
+fn wait_for_replica_errors(network: &Network, expected: Option<&str>) {
+    wait_until(&format!("each replica's error is {expected:?}"), || {
+        read_from_replicas(network).iter().all(|code| code.as_deref() == expected)
+    });
+}
+
+#[tokio::test]
+async fn a_replica_without_a_keys_file_answers_only_while_no_gateway_has_one() {
+    let network = Network::start_with_spec(|spec| spec.gateway_count = 2).await;
+    let gateways = [NodeId::Gateway(0), NodeId::Gateway(1)];
+    wait_for_replica_errors(&network, None);
+
+    require_keys(&network);
+    wait_for_replica_errors(&network, Some("UNAUTHENTICATED"));
+    // Chain 0's replicas ask the first gateway, which must answer for the second too.
+    let settings = network.cluster.get_deployment().load_node(gateways[0]).unwrap().config.gateway;
+    restart_with_settings(&network, gateways[1], settings.unwrap());
+    restart_with_settings(&network, gateways[0], GatewaySettings::default());
+    for index in 0..3 {
+        let replica = NodeId::Replica { group: GroupId::Chain(ChainId(0)), index };
+        restart_with_settings(&network, replica, GatewaySettings::default());
+    }
+    assert!(read_from_replicas(&network).iter().all(Option::is_some));
+    wait_for_replica_errors(&network, Some("UNAUTHENTICATED"));
+
+    network.cluster.kill_nodes(&gateways).unwrap();
+    wait_for_replica_errors(&network, Some("UNAVAILABLE"));
+    network.cluster.start_node(gateways[0]).unwrap();
+    restart_with_settings(&network, gateways[1], GatewaySettings::default());
+    wait_for_replica_errors(&network, None);
 }

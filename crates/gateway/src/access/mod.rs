@@ -1,24 +1,30 @@
-//! API keys: which requests a server with an `api_keys_file` answers.
+//! API keys: which requests a server answers.
 //!
 //! A handler gets its client only from `ApiService::authorize_call`, which takes a request with an
 //! [`AccessRule`]. So a call without a rule does not compile.
 
+mod key_requirement;
 mod rules;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use buttonwood_api::{ApiKey, KeyScope, parse_api_keys};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::Hash;
 use buttonwood_runtime::Host;
+use buttonwood_transport::Endpoint;
 use foldhash::HashMap;
+use futures::{Stream, StreamExt, stream};
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
 use parking_lot::RwLock;
 
+use self::key_requirement::KeyRequirement;
+pub(crate) use self::key_requirement::serve_key_requirement;
 pub(crate) use self::rules::{AccessRule, report_denial};
+use crate::gateway::CallResult;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,8 +33,10 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Credential(Option<Hash>);
 
 pub(crate) struct AccessControl {
-    /// `None` without an `api_keys_file`, when everyone may read everything.
+    /// `None` without an `api_keys_file`.
     table: Option<RwLock<KeyTable>>,
+    /// Set on a replica's port without that file. With neither, everyone may read everything.
+    gateways: OnceLock<Arc<KeyRequirement>>,
 }
 
 #[derive(Default)]
@@ -50,6 +58,27 @@ impl std::ops::Deref for Scope {
     }
 }
 
+impl Scope {
+    fn includes(&self, other: &Self) -> bool {
+        match (&**self, &**other) {
+            (KeyScope::AllChains, _) => true,
+            (KeyScope::Chains(_), KeyScope::AllChains) => false,
+            (KeyScope::Chains(chains), KeyScope::Chains(other)) => {
+                std::ptr::eq(chains, other) || chains.is_superset(other)
+            }
+        }
+    }
+}
+
+/// What a request was authorized with.
+#[derive(Clone)]
+pub(crate) struct Grant {
+    credential: Credential,
+    pub scope: Scope,
+    is_public: bool,
+    is_submission: bool,
+}
+
 impl KeyTable {
     /// The file is often read-only, which `Host`'s file system cannot open, and is never simulated.
     fn read(path: &Path) -> Self {
@@ -68,7 +97,21 @@ impl KeyTable {
 impl AccessControl {
     /// With `has_keys`, it refuses every request until [`Self::follow_file`].
     pub fn new(has_keys: bool) -> Arc<Self> {
-        Arc::new(Self { table: has_keys.then(RwLock::default) })
+        Arc::new(Self { table: has_keys.then(RwLock::default), gateways: OnceLock::new() })
+    }
+
+    /// Makes a server without keys refuse every request unless the gateways have none either.
+    pub fn follow_gateways(&self, endpoint: Endpoint) {
+        self.gateways.get_or_init(|| KeyRequirement::start(endpoint));
+    }
+
+    /// Must precede the authorization of a new request.
+    #[inline]
+    pub async fn refresh_requirement(&self) {
+        if let Some(gateways) = self.gateways.get() {
+            // Boxed, because it would otherwise enlarge every request's future on a gateway.
+            Box::pin(gateways.refresh_answer()).await;
+        }
     }
 
     /// Reads the keys at `path` now, which must be valid, and again in the background.
@@ -92,10 +135,12 @@ impl AccessControl {
         if next.error.is_some() && next.error != table.error {
             tracing::warn!(error = next.error, "refusing the API keys that cannot be read");
         }
+        table.error = next.error;
+        // Unchanged scopes keep their addresses, which `Scope::includes` compares first.
         if next.scopes != table.scopes {
             tracing::info!(key_count = next.scopes.len(), "loaded the API keys");
+            table.scopes = next.scopes;
         }
-        *table = next;
     }
 
     pub fn has_reload_error(&self) -> bool {
@@ -108,28 +153,85 @@ impl AccessControl {
         Credential(value.and_then(ApiKey::from_authorization).map(|key| key.compute_hash()))
     }
 
-    /// A stream calls it for each message, so that it ends once its key is revoked.
     #[inline]
-    pub fn authorize_request<R: AccessRule>(
-        &self,
-        credential: Credential,
-        request: &R,
-    ) -> Result<Scope, ApiError> {
-        let Some(table) = &self.table else { return Ok(Scope(None)) };
-        let scope = credential.0.and_then(|hash| table.read().scopes.get(&hash).cloned());
-        let result = match scope {
-            Some(scope) if *scope == KeyScope::AllChains || request.is_allowed(&scope) => {
-                Ok(Scope(Some(scope)))
-            }
-            Some(scope) => Err(report_denial(&scope)),
-            None if R::IS_PUBLIC => Ok(Scope(Some(Arc::new(KeyScope::Chains([].into()))))),
+    fn find_scope(&self, credential: Credential) -> Result<Scope, ApiError> {
+        let Some(table) = &self.table else {
+            return match self.gateways.get().map_or(Some(false), |it| it.requires_keys()) {
+                Some(false) => Ok(Scope(None)),
+                Some(true) => {
+                    let message = "the gateways need an API key, and this replica has no \
+                        api_keys_file to check one; use a gateway";
+                    Err(ApiError::new(ErrorCode::Unauthenticated, message))
+                }
+                None => {
+                    let message = "this replica has no api_keys_file, and no gateway has \
+                        confirmed that the network needs no API key";
+                    Err(ApiError::new(ErrorCode::Unavailable, message))
+                }
+            };
+        };
+        let table = table.read();
+        match credential.0.and_then(|hash| table.scopes.get(&hash)) {
+            Some(scope) => Ok(Scope(Some(scope.clone()))),
             None => {
                 let message =
                     "this server needs an API key that it lists, as `Authorization: Bearer KEY`";
                 Err(ApiError::new(ErrorCode::Unauthenticated, message))
             }
+        }
+    }
+
+    #[inline]
+    pub fn authorize_request<R: AccessRule>(
+        &self,
+        credential: Credential,
+        request: &R,
+    ) -> Result<Grant, ApiError> {
+        let scope = match self.find_scope(credential) {
+            Ok(scope) if *scope == KeyScope::AllChains || request.is_allowed(&scope) => Ok(scope),
+            Ok(scope) => Err(report_denial(&scope)),
+            Err(_) if R::IS_PUBLIC => Ok(Scope(Some(Arc::new(KeyScope::Chains([].into()))))),
+            Err(error) => Err(error),
         };
         // An earlier attempt may have executed the operation.
-        result.map_err(|error| ApiError { is_undecided: R::IS_SUBMISSION, ..error })
+        let scope = scope.map_err(|error| ApiError { is_undecided: R::IS_SUBMISSION, ..error })?;
+        Ok(Grant { credential, scope, is_public: R::IS_PUBLIC, is_submission: R::IS_SUBMISSION })
+    }
+
+    /// Fails if the key of `grant` has been revoked, or has lost a chain. Every response passes it.
+    #[inline]
+    pub fn check_grant(&self, grant: &Grant) -> Result<(), ApiError> {
+        match self.find_scope(grant.credential) {
+            _ if grant.is_public => Ok(()),
+            Ok(scope) if scope.includes(&grant.scope) => Ok(()),
+            Ok(_) => {
+                let message = "the API key has lost a chain during the call";
+                Err(ApiError::new(ErrorCode::Unavailable, message))
+            }
+            Err(error) => Err(ApiError { is_undecided: grant.is_submission, ..error }),
+        }
+    }
+
+    /// Ends `responses` with an error once `grant` is no longer valid, also while they are idle.
+    pub fn guard_stream<T, S: Stream<Item = CallResult<T>>>(
+        self: Arc<Self>,
+        grant: Grant,
+        responses: S,
+    ) -> impl Stream<Item = CallResult<T>> + use<T, S> {
+        if self.table.is_none() && self.gateways.get().is_none() {
+            return responses.left_stream();
+        }
+        let state = (self, grant, Box::pin(responses));
+        let guarded = stream::try_unfold(state, |(access, grant, mut responses)| async move {
+            loop {
+                let response = tokio::time::timeout(RELOAD_INTERVAL, responses.next()).await;
+                access.refresh_requirement().await;
+                access.check_grant(&grant)?;
+                if let Ok(response) = response {
+                    return Ok(response.transpose()?.map(|it| (it, (access, grant, responses))));
+                }
+            }
+        });
+        guarded.right_stream()
     }
 }
