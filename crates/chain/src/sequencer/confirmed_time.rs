@@ -65,6 +65,10 @@ pub struct AdmissionTime {
 }
 
 impl AdmissionTime {
+    pub fn is_recent(&self) -> bool {
+        self.estimated_ms.is_some()
+    }
+
     /// Fails with a retriable error if it is unknown whether `valid_until_ms` has passed. So a single
     /// clock can delay an operation, but never causes a final answer.
     pub fn check_expiry_is_known(&self, valid_until_ms: u64) -> Result<(), ApiError> {

@@ -5,6 +5,7 @@ mod archive;
 mod certification;
 mod checks;
 mod compaction;
+mod deadlines;
 mod final_errors;
 mod floods;
 mod full_disks;

@@ -38,6 +38,8 @@ enum Selection {
     Refused(ApiError),
     /// Its source sends it again within the budget of returns.
     Postponed(ApiError),
+    /// Its deadline may have passed. A delivery waits until that is known.
+    Undecided(ApiError),
 }
 
 impl Selection {
@@ -96,13 +98,17 @@ impl Execution<'_> {
         }
         let mut postponed = PostponedExits::default();
         let mut credited_count = claimed_count - (unspent_count - charged_count);
-        if claimed_count < selections.len() || return_count > 0 {
+        if return_count > 0 {
             credited_count -=
                 self.add_returns(&bundle, &mut selections, return_count, &mut postponed);
         }
 
         let credit = compute_bundle_credit(bundle.exits.len());
         let certified_at_ms = bundle.inclusion.get_checkpoint().time_ms;
+        // The other exits do not wait, or a bundle with staggered deadlines would never be decided.
+        let is_waiting = matches!(origin, ClaimOrigin::Relayer { .. })
+            && selections.iter().any(|it| matches!(it, Selection::Undecided(_)));
+        let waiting_bundle = is_waiting.then(|| bundle.clone());
         let mut is_claimed = selections.iter().map(Selection::is_claimed);
         if let Some(bundle) = bundle.retain_exits(|_| is_claimed.next() == Some(true)) {
             let claims = bundle.exits.iter().zip(selections.iter().filter(|it| it.is_claimed()));
@@ -120,12 +126,16 @@ impl Execution<'_> {
                 self.record_execution_time();
             }
         }
+        if let Some(bundle) = waiting_bundle {
+            self.executor.deadline_waits.add_job(ClaimJob { bundle, origin }, credited_count);
+            return None;
+        }
         let (draft_height, mut required_height) = (self.executor.draft.content.height, Height(0));
         let results = Vec::from_iter(selections.into_iter().map(|selection| {
             required_height = match selection {
                 Selection::Credit | Selection::Return(_) => draft_height,
                 Selection::Spent(height) => required_height.max(height),
-                Selection::Refused(error) | Selection::Postponed(error) => return Err(error),
+                Selection::Refused(error) | Selection::Postponed(error) | Selection::Undecided(error) => return Err(error),
             };
             Ok(())
         }));
@@ -165,7 +175,6 @@ impl Execution<'_> {
                         Selection::Postponed(ApiError::new(ErrorCode::Overloaded, message));
                     postponed.add_exit(exit);
                 }
-                Selection::Postponed(_) => postponed.add_exit(exit),
                 _ => {}
             }
         }
@@ -213,7 +222,7 @@ impl Execution<'_> {
                         ));
                     }
                     Ok(Some(reason)) => return Selection::Return(reason),
-                    Err(error) => return Selection::Postponed(error),
+                    Err(error) => return Selection::Undecided(error),
                 }
             } else if let Some(hold) = hold {
                 return Selection::Refused(ApiError::new(ErrorCode::RefusedByPolicy, hold));

@@ -5,6 +5,7 @@
 
 mod claim_budget;
 mod claim_selection;
+mod deadline_waits;
 mod draft;
 mod operations;
 mod overlay;
@@ -32,6 +33,7 @@ use tokio::time::Instant;
 
 use self::claim_budget::ClaimBudgets;
 pub use self::claim_selection::find_policy_hold;
+use self::deadline_waits::DeadlineWaits;
 use self::draft::Draft;
 pub use self::draft::{DraftStatus, EpochContent, estimate_job_bytes};
 use self::overlay::Overlay;
@@ -67,6 +69,7 @@ pub struct Executor {
     budgets: ClaimBudgets,
     return_budget: ReturnBudget,
     budget_retry_at: Option<Instant>,
+    deadline_waits: DeadlineWaits,
 }
 
 /// The quota as of the certified height, and the exits of the sealed epochs above that.
@@ -86,7 +89,7 @@ pub struct Rules {
 pub struct ExecutionTask {
     executor: Box<Executor>,
     jobs: VecDeque<VerifiedJob>,
-    /// The first jobs, which their source's budget has deferred before.
+    /// The first jobs, which have waited for their source's budget or for the time.
     retried_count: usize,
     quota: QuotaUse,
     now: Instant,
@@ -154,6 +157,7 @@ impl Executor {
             budgets: ClaimBudgets::default(),
             return_budget: ReturnBudget::default(),
             budget_retry_at: None,
+            deadline_waits: DeadlineWaits::default(),
         }
     }
 
@@ -170,7 +174,12 @@ impl Executor {
     }
 
     pub fn has_deferred_jobs(&self) -> bool {
-        self.budgets.has_deferred()
+        self.budgets.has_deferred() || self.needs_time()
+    }
+
+    /// Returns whether a delivery waits for a more recent time.
+    pub fn needs_time(&self) -> bool {
+        !self.deadline_waits.is_empty()
     }
 
     /// Ends the draft and starts the next one. It copies no item.
@@ -232,6 +241,9 @@ impl ExecutionTask {
         now: Instant,
     ) -> Self {
         let new_count = jobs.len();
+        for job in executor.deadline_waits.take_due_jobs().into_iter().rev() {
+            jobs.push_front(Job::Claims(job));
+        }
         if executor.budget_retry_at.is_none_or(|time| time <= now) {
             executor.budget_retry_at = Some(now + BUDGET_RETRY_INTERVAL);
             executor
@@ -267,6 +279,7 @@ impl ExecutionTask {
             return ExecutionResult { executor, remainder: jobs, replies: Vec::new() };
         }
         executor.draft.renew_header(rules);
+        executor.deadline_waits.record_time(rules.time, executor.draft.content.timestamp_ms);
         executor.quota_queue.remove_expired(now);
         prefetch_rows(&mut jobs.make_contiguous()[retried_count..], view, &mut executor.ledger);
 
