@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::publisher::Publisher;
+use crate::publisher::{PendingMessage, Publisher};
 use crate::subscriber::{NoticeQueue, RELAYER_EXCLUSION, Subscriber};
 use crate::wire::{
     AddressedMessage, DeliveryService, PeerMessage, RouterMessage, RouterRequest, Subscription,
@@ -45,6 +45,10 @@ const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// Bounds the work that a router causes beside the bundles within their windows, in units of credit.
 const OVERHEAD_CREDIT_PER_SECOND: u64 = 400_000;
 const MESSAGE_OVERHEAD_CREDIT: u64 = 20;
+/// Of a pair's ranges, beyond those that a message lists.
+const VISITS_PER_CREDIT: usize = 4;
+/// After this much work for one message, other tasks run, such as Raft's heartbeats.
+const MIN_YIELDING_CREDIT: u64 = 1_024;
 
 #[derive(Debug, thiserror::Error)]
 enum LinkError {
@@ -363,9 +367,17 @@ impl<'a, S: ClaimSink> Links<'a, S> {
             if is_relayer(&router) {
                 self.monitor.relayer_silence.lock().record_message();
             }
-            let cost = self.subscriber.take_items(router, &mut message.items, notices);
-            self.publisher.handle_message(router, message);
-            throttle.charge_cost(MESSAGE_OVERHEAD_CREDIT + cost).await;
+            let mut cost = MESSAGE_OVERHEAD_CREDIT
+                + self.subscriber.take_items(router, &mut message.items, notices);
+            let mut message = PendingMessage::new(message);
+            while !message.is_finished() {
+                let visit_count = self.publisher.handle_message(router, &mut message);
+                cost += (visit_count / VISITS_PER_CREDIT) as u64;
+                if cost >= MIN_YIELDING_CREDIT {
+                    tokio::task::yield_now().await;
+                }
+                throttle.charge_cost(std::mem::take(&mut cost)).await;
+            }
         }
     }
 }

@@ -4,7 +4,18 @@ use std::collections::BTreeMap;
 
 use buttonwood_protocol::{Gap, Position};
 
-const CLASS_COUNT: usize = 3;
+const CLASS_COUNT: usize = 4;
+
+#[cfg(test)]
+thread_local! {
+    /// How many ranges this thread has read or written.
+    pub(crate) static STEP_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+fn count_step() {
+    #[cfg(test)]
+    STEP_COUNT.set(STEP_COUNT.get() + 1);
+}
 
 /// A value of a [`RangeMap`], which counts the ranges of each class, so that no caller has to search for none.
 pub(crate) trait Classified: Copy {
@@ -64,7 +75,8 @@ impl<T: Classified> RangeMap<T> {
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Gap, &T)> {
-        self.0.iter().map(|(&start, (end, value))| (Gap { start, end: *end }, value))
+        let entries = self.0.iter().inspect(|_| count_step());
+        entries.map(|(&start, (end, value))| (Gap { start, end: *end }, value))
     }
 
     pub fn has_class(&self, class: usize) -> bool {
@@ -74,6 +86,7 @@ impl<T: Classified> RangeMap<T> {
     /// Visits the ranges in descending order.
     pub fn modify_values(&mut self, mut modify: impl FnMut(Gap, &mut T)) {
         for (&start, (end, value)) in self.0.iter_mut().rev() {
+            count_step();
             let previous = *value;
             modify(Gap { start, end: *end }, value);
             self.1.replace_value(Some(&previous), Some(value));
@@ -87,6 +100,7 @@ impl<T: Classified> RangeMap<T> {
 
     /// Replaces the range that has the same start, or with `None` removes it.
     fn set_range(&mut self, Gap { start, end }: Gap, value: Option<T>) {
+        count_step();
         let removed = match value {
             Some(value) => self.0.insert(start, (end, value)),
             None => self.0.remove(&start),
@@ -99,6 +113,7 @@ impl<T: Classified> RangeMap<T> {
         let previous = self.0.range(..bounds.start).next_back();
         let later = self.0.range(bounds.start..).take_while(move |(start, _)| **start < bounds.end);
         let parts = previous.into_iter().chain(later).map(move |(&start, (end, value))| {
+            count_step();
             (intersect_ranges(Gap { start, end: *end }, bounds), value)
         });
         parts.filter(|(part, _)| part.start < part.end)
@@ -168,13 +183,13 @@ mod tests {
 
     impl Classified for u32 {
         fn get_classes(&self) -> [bool; CLASS_COUNT] {
-            [*self == 0, *self >= 10, true]
+            [*self == 0, *self >= 10, true, false]
         }
     }
 
     fn check_counts(map: &RangeMap<u32>) {
         let count_class = |class: usize| map.iter().filter(|it| it.1.get_classes()[class]).count();
-        assert_eq!(map.1.0.map(|count| count as usize), [0, 1, 2].map(count_class));
+        assert_eq!(map.1.0.map(|count| count as usize), std::array::from_fn(count_class));
     }
 
     #[test]

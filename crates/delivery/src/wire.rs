@@ -24,8 +24,9 @@ pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// An [`EpochContext`] has a path in a checkpoint and one in a retired key's log.
 pub const MAX_CONTEXT_BYTES: usize = 1024 + (32 + 64) * size_of::<Hash>();
-pub const MAX_BODY_BYTES: usize =
-    MAX_BUNDLE_EXITS * (192 + MAX_EPOCH_EXITS.ilog2() as usize * size_of::<Hash>());
+/// The most hashes that an exit adds to a bundle's proof.
+const MAX_PATH_HASHES: usize = MAX_EPOCH_EXITS.ilog2() as usize;
+pub const MAX_BODY_BYTES: usize = MAX_BUNDLE_EXITS * (192 + MAX_PATH_HASHES * size_of::<Hash>());
 /// Bounds each list of a [`PeerMessage`].
 pub const MAX_MESSAGE_RANGES: usize = 16_384;
 /// A chain may have joined in a registry version that this node has not fetched yet.
@@ -209,7 +210,7 @@ impl PeerMessage {
         }
     }
 
-    /// The ranges have to be disjoint, so that a message's cost follows its size.
+    /// The ranges have to be disjoint, so that a message visits each range of a pair about once.
     pub fn is_well_formed(&self) -> bool {
         let mut ranges = match self.get_ranges() {
             [range] => return range.start < range.end,
@@ -259,8 +260,42 @@ pub fn decode_bundle(
     let (start, last) = (exits.first()?.range_start, exits.last()?.position);
     let is_deliverable = source.chain == sender
         && !inclusion.is_over_quota
+        // A window counts exits, so each has to bound its share of the memory.
+        && exit_proof.len() <= exits.len() * MAX_PATH_HASHES
         && (start..Gap::OPEN_END).contains(&last)
         && exits.iter().all(|exit| exit.payment.claim_mode == ClaimMode::Automatic);
     let bundle = ClaimBundle { destination, source, inclusion, exits, exit_proof };
     is_deliverable.then(|| (bundle, Gap { start, end: last.next() }, source_durations))
+}
+
+#[cfg(test)]
+mod tests {
+    use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
+    use buttonwood_protocol::{Amount, Position, encode};
+
+    use super::*;
+    use crate::compute_bundle_credit;
+
+    #[test]
+    fn the_bytes_of_a_decoded_bundle_stay_within_a_constant_of_its_credit() {
+        let mut network = TestNetwork::new(2, Amount(10_000), Position(0));
+        let withdrawals = vec![build_withdrawal(1, 1); MAX_BUNDLE_EXITS];
+        let input = network.build_input(0, Vec::new(), withdrawals);
+        let (epoch, _) = network.execute_epoch(0, input).unwrap();
+        let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
+        let (source, source_durations) = (epoch.header.compute_summary(), Default::default());
+        let context = encode(&EpochContext { source, inclusion, source_durations });
+        for exit_count in [1, 2, 30, MAX_BUNDLE_EXITS] {
+            let exits = Vec::from_iter(epoch.exits[..exit_count].iter().map(ClaimedExit::from));
+            for hash_count in [0, MAX_PATH_HASHES * exit_count, 1_000, 20_000] {
+                let exit_proof = vec![Hash::default(); hash_count];
+                let body = encode(&BundleBody { exits: exits.clone(), exit_proof });
+                let max_bytes = 768 * compute_bundle_credit(exit_count) as usize;
+                match decode_bundle((ChainId(0), ChainId(1)), &context, &body) {
+                    Some(_) => assert!(body.len() <= max_bytes, "{exit_count}, {hash_count}"),
+                    None => assert!(hash_count > MAX_PATH_HASHES * exit_count),
+                }
+            }
+        }
+    }
 }

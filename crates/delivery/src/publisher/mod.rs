@@ -1,11 +1,14 @@
 //! A source's end of delivery: the timers, history reads and writes around [`PublisherState`].
 
 mod bundling;
+mod item_budget;
 mod pair;
 mod recent_epochs;
 mod relayer_comparison;
 mod routers;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,12 +24,11 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::bundling::EncodedEpoch;
-pub(crate) use self::state::PublisherCounts;
 use self::state::PublisherState;
+pub(crate) use self::state::{PendingMessage, PublisherCounts};
 use crate::links::Senders;
 use crate::monitor::PublisherStatus;
 use crate::shared_state::SharedState;
-use crate::wire::RouterMessage;
 use crate::{CertifiedExits, DeliveryMonitor, DeliveryProgress, ExitHistory, Generation};
 
 /// The time that look-ups may take in the foreground, a second and in a burst.
@@ -96,6 +98,7 @@ impl<'a> Publisher<'a> {
             let now = Instant::now();
             let result = modify(state, now);
             state.push_filter_checks(now);
+            state.probe_notice_relayers(now);
             for (router, request) in state.requests.drain(..) {
                 self.senders.send_request(router, request);
             }
@@ -114,8 +117,9 @@ impl<'a> Publisher<'a> {
         self.modify_state(|state, now| state.set_connected(router, is_connected, now));
     }
 
-    pub fn handle_message(&self, router: NodeId, message: RouterMessage) {
-        self.modify_state(|state, now| state.handle_message(router, message, now));
+    /// See [`PublisherState::handle_message`].
+    pub fn handle_message(&self, router: NodeId, message: &mut PendingMessage) -> usize {
+        self.modify_state(|state, now| state.handle_message(router, message, now))
     }
 
     pub async fn publish_epochs(

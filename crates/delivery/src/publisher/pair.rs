@@ -12,9 +12,10 @@ use buttonwood_protocol::{ClaimedExit, Gap, NodeId, Position, TokenId};
 use tokio::time::Instant;
 
 use super::bundling::{EncodedBundle, ExitRun};
+use super::item_budget::ItemBudget;
 use crate::filter::FilterRefusal;
 use crate::ranges::{Classified, RangeMap, span_ranges};
-use crate::wire::MAX_MESSAGE_RANGES;
+use crate::wire::{MAX_MESSAGE_RANGES, PeerMessage, RouterItem};
 use crate::{
     BUNDLE_CREDIT_OVERHEAD, CREDIT_WINDOW, ExitFilter, FilterId, HeldExits, compute_bundle_credit,
 };
@@ -82,11 +83,12 @@ struct Range {
 const UNSENT: usize = 0;
 const SUSPECT: usize = 1;
 const RELEASED: usize = 2;
+const UNTRIMMED: usize = 3;
 
 impl Classified for Range {
-    fn get_classes(&self) -> [bool; 3] {
+    fn get_classes(&self) -> [bool; 4] {
         let is_released = self.needs_grant && !matches!(self.state, RangeState::Sent(_));
-        [self.is_unsent(), self.is_suspect, is_released]
+        [self.is_unsent(), self.is_suspect, is_released, self.is_unsent() && self.is_untrimmed]
     }
 }
 
@@ -175,6 +177,7 @@ pub(super) struct Pair {
 
     /// The duration and the end of the last pause of look-ups.
     resend_pause: Option<(Duration, Instant)>,
+    pub item_budget: ItemBudget,
 }
 
 impl Pair {
@@ -185,6 +188,28 @@ impl Pair {
     /// Returns whether exits may go under the cached filter. `may_filter` if the relayer may have seen another.
     pub fn is_filter_known(&self, may_filter: bool) -> bool {
         !self.is_filter_stale && (self.is_filter_checked || !may_filter)
+    }
+
+    /// Returns how many more ranges the handling of `item` may visit than it lists.
+    pub fn count_visits(&self, item: &RouterItem) -> usize {
+        match item {
+            RouterItem::Message(PeerMessage::Acknowledgement(acknowledgement))
+                if self.held.is_some_and(|held| held.filter_id != acknowledgement.filter_id) =>
+            {
+                self.ranges.len()
+            }
+            RouterItem::Message(message) => {
+                let listed = message.get_ranges();
+                let overlaps = listed.iter().flat_map(|it| self.ranges.iterate_overlaps(*it));
+                overlaps.count().saturating_sub(listed.len())
+            }
+            _ => self.ranges.len(),
+        }
+    }
+
+    /// Returns how many ranges the search for its next look-up or urgent notice may visit.
+    pub fn count_searched_ranges(&self) -> usize {
+        if self.has_unsent_range() || self.has_suspect_range() { self.ranges.len() } else { 0 }
     }
 
     pub fn get_first_position(&self) -> Option<Position> {
@@ -372,6 +397,10 @@ impl Pair {
         })
     }
 
+    pub fn has_untrimmed_range(&self) -> bool {
+        self.ranges.has_class(UNTRIMMED)
+    }
+
     /// Lists the latest first, because the earlier ones are mostly the gaps of manual exits.
     pub fn iterate_untrimmed(&self) -> impl Iterator<Item = Gap> {
         self.iterate_unsent().rev().filter(|(_, range)| range.is_untrimmed).map(|(gap, _)| gap)
@@ -553,12 +582,16 @@ impl Pair {
         }
     }
 
-    /// Marks what went through `relayer`, and what is unknown, for the next urgent notice.
+    /// Marks for the next urgent notice what went through `relayer`, in a bundle or in the last such notice,
+    /// and what is unknown.
     pub fn suspect_ranges(&mut self, relayer: NodeId) {
         self.filter_check_relayer.take_if(|asked| *asked == relayer);
+        let noticed_at =
+            self.urgent_noticed_at.filter(|_| self.notice_relayers[0] == Some(relayer));
         self.ranges.modify_values(|_, range| {
             range.is_suspect |= !range.is_unconfirmed
-                && [RangeState::Sent(relayer), RangeState::Unknown].contains(&range.state);
+                && ([RangeState::Sent(relayer), RangeState::Unknown].contains(&range.state)
+                    || noticed_at.is_some() && range.noticed_at == noticed_at);
         });
     }
 
@@ -574,15 +607,6 @@ impl Pair {
             if range.state == RangeState::Sent(relayer) {
                 (range.noticed_at, range.is_suspect) = (None, false);
             }
-        });
-    }
-
-    /// Marks the ranges of the last urgent notice for another one.
-    pub fn suspect_noticed_ranges(&mut self) {
-        self.ranges.modify_values(|_, range| {
-            range.is_suspect |= !range.is_unconfirmed
-                && range.noticed_at.is_some()
-                && range.noticed_at == self.urgent_noticed_at;
         });
     }
 

@@ -48,6 +48,10 @@ const MIN_STRIPED_DESTINATIONS: usize = 256;
 const MIN_STRIPED_EXITS: usize = 4_096;
 /// One read of the index trims this many ranges, or one of each destination.
 const TRIM_BATCH_RANGES: usize = 2_048;
+/// The handling of a router's message pauses after this many visits of ranges.
+const MAX_UNINTERRUPTED_VISITS: usize = 1 << 16;
+/// A search only reads, so this many of its ranges count as one visit.
+const SEARCHED_RANGES_PER_VISIT: usize = 8;
 
 /// What a source has done since its sequencer started.
 #[derive(Clone, Copy, Default)]
@@ -63,6 +67,25 @@ pub(crate) struct PublisherCounts {
 pub(super) struct Lookup {
     pub destination: ChainId,
     pub gap: Gap,
+}
+
+/// The part of a router's message that has not been handled.
+pub(crate) struct PendingMessage {
+    receipt_count: Option<u32>,
+    items: std::vec::IntoIter<(ChainId, RouterItem)>,
+    /// The destinations whose filter check the receipts complete, unless an item objects.
+    checked_chains: Vec<ChainId>,
+}
+
+impl PendingMessage {
+    pub fn new(RouterMessage { receipt_count, items }: RouterMessage) -> Self {
+        let (receipt_count, items) = (Some(receipt_count), items.into_iter());
+        Self { receipt_count, items, checked_chains: Vec::new() }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.receipt_count.is_none() && self.items.len() == 0
+    }
 }
 
 /// A destination's filter. Without `filter`, the cache was full, and the destination refuses on arrival.
@@ -424,6 +447,21 @@ impl PublisherState {
         }
     }
 
+    /// An urgent notice has no receipt, so only a push shows whether its relayer is silent.
+    pub fn probe_notice_relayers(&mut self, now: Instant) {
+        for (router, is_urgent) in Vec::from_iter(self.messages.keys().copied()) {
+            if is_urgent && matches!(router, NodeId::Relayer(_)) {
+                self.push_probe(router, now);
+            }
+        }
+    }
+
+    fn push_probe(&mut self, relayer: NodeId, now: Instant) {
+        self.routers.record_push(relayer, (0, Vec::new()), self.stretch, now);
+        let probe = RouterRequest::Push { context: Bytes::new(), bundles: Vec::new() };
+        self.requests.push((relayer, probe));
+    }
+
     fn get_cached_filter_id(&self, destination: ChainId) -> FilterId {
         self.filters.get(&destination).map(|cached| cached.id).unwrap_or_default()
     }
@@ -445,6 +483,9 @@ impl PublisherState {
                 self.tick_time.take_if(|_| self.routers.count_connected_relayers() > 0);
             }
             return;
+        }
+        if pair.has_untrimmed_range() {
+            self.trim_queue.insert(destination);
         }
         let has_ranges = pair.get_first_position().is_some();
         let needs_tick = has_ranges || pair.postponed.is_some();
@@ -535,7 +576,6 @@ impl PublisherState {
         }
         self.change_count += 1;
         for group in ranges.chunk_by(|left, right| left.0 == right.0) {
-            self.trim_queue.insert(group[0].0);
             self.advance_pair(group[0].0, now);
         }
     }
@@ -646,47 +686,67 @@ impl PublisherState {
         self.schedule_tick(now);
     }
 
+    /// Handles the next items of `message`, and returns how many more ranges they have visited than they list.
     /// Each item is from or about the chain beside it. A [`PeerMessage`] is well formed.
     pub fn handle_message(
         &mut self,
         router: NodeId,
-        RouterMessage { receipt_count, items }: RouterMessage,
+        message: &mut PendingMessage,
         now: Instant,
-    ) {
-        let mut checked_chains = Vec::new();
-        if self.routers.record_message(
-            router,
-            receipt_count,
-            &mut checked_chains,
-            self.stretch,
-            now,
-        ) {
-            let waiting = self.pairs.iter().filter(|(_, pair)| pair.has_unsent_range());
-            for destination in Vec::from_iter(waiting.map(|(destination, _)| *destination)) {
-                self.advance_pair(destination, now);
+    ) -> usize {
+        if let Some(count) = message.receipt_count.take() {
+            let checked_chains = &mut message.checked_chains;
+            if self.routers.record_message(router, count, checked_chains, self.stretch, now) {
+                let waiting = self.pairs.iter().filter(|(_, pair)| pair.has_unsent_range());
+                for destination in Vec::from_iter(waiting.map(|(destination, _)| *destination)) {
+                    self.advance_pair(destination, now);
+                }
+            }
+            if self.routers.take_recovery(router) {
+                self.modify_pairs(now, |pair| pair.void_notices(router));
             }
         }
-        if self.routers.take_recovery(router) {
-            self.modify_pairs(now, |pair| pair.void_notices(router));
-        }
-        for (destination, item) in items {
+        let mut visit_count = 0;
+        while visit_count < MAX_UNINTERRUPTED_VISITS
+            && let Some((destination, item)) = message.items.next()
+        {
             if let RouterItem::FilteringChains(chains) = item {
                 let end = ChainId(self.registry.get_chain_count() + MAX_UNKNOWN_CHAINS);
                 self.routers
                     .add_filtering_chains(router, chains.into_iter().filter(|it| *it < end));
-            } else {
-                self.handle_item(router, destination, item, now);
-            }
-        }
-        // An objection among the items has cancelled its check.
-        for destination in checked_chains {
-            if let Some(pair) = self.pairs.get_mut(&destination)
-                && pair.filter_check_relayer.take_if(|relayer| *relayer == router).is_some()
+            } else if let Some(pair) = self.pairs.get_mut(&destination)
+                && pair.item_budget.admits_item(router, now)
             {
-                pair.is_filter_checked = true;
-                self.advance_pair(destination, now);
+                let count = pair.count_visits(&item);
+                visit_count += pair.item_budget.charge_visits(router, count, now);
+                self.handle_item(router, destination, item, now);
+                visit_count += self.advance_after_item(destination, now);
             }
         }
+        if message.is_finished() {
+            // An objection among the items has cancelled its check.
+            for destination in message.checked_chains.drain(..) {
+                if let Some(pair) = self.pairs.get_mut(&destination)
+                    && pair.filter_check_relayer.take_if(|relayer| *relayer == router).is_some()
+                {
+                    pair.is_filter_checked = true;
+                    visit_count += self.advance_after_item(destination, now);
+                }
+            }
+        }
+        visit_count
+    }
+
+    /// A pair with many ranges advances once for several items. Returns the visits that this has added.
+    fn advance_after_item(&mut self, destination: ChainId, now: Instant) -> usize {
+        let pair = self.pairs.get_mut(&destination).expect("the caller has found the pair");
+        let range_count = pair.count_searched_ranges();
+        match pair.item_budget.start_search(range_count, now) {
+            Ok(()) => self.advance_pair(destination, now),
+            Err(time) if self.pair_timers.insert((time, destination)) => {}
+            Err(_) => return 0,
+        }
+        range_count / SEARCHED_RANGES_PER_VISIT
     }
 
     fn handle_item(
@@ -700,7 +760,7 @@ impl PublisherState {
         let is_gateway = matches!(router, NodeId::Gateway(_));
         // A relayer's word only ever causes notices and repeated bundles.
         let is_credible = is_gateway || self.routers.gateways.is_empty();
-        let Some(pair) = self.pairs.get_mut(&destination) else { return };
+        let pair = self.pairs.get_mut(&destination).expect("the caller has found the pair");
         let may_answer = is_gateway || pair.notice_relayers.contains(&Some(router));
         let mut lossy_relayers = BTreeSet::new();
         match item {
@@ -708,7 +768,6 @@ impl PublisherState {
                 pair.is_filter_stale |= filter_id != cached_id;
                 pair.is_filter_checked = true;
                 lossy_relayers = pair.record_missing(&missing, true, now);
-                self.trim_queue.insert(destination);
             }
             RouterItem::Message(PeerMessage::Rejected(range)) if is_gateway => {
                 lossy_relayers = pair.record_missing(&[range], false, now);
@@ -760,9 +819,6 @@ impl PublisherState {
             RouterItem::Unreachable if !is_gateway => {
                 self.routers.set_reachable(router, destination, false, now);
                 pair.suspect_ranges(router);
-                if pair.notice_relayers[0] == Some(router) {
-                    pair.suspect_noticed_ranges();
-                }
                 pair.filter_request.take_if(|(relayer, _)| *relayer == router);
             }
             RouterItem::Subscribed(_) if is_gateway => {
@@ -774,9 +830,6 @@ impl PublisherState {
                 self.routers.set_reachable(router, destination, true, now);
                 pair.reset_repeats();
                 pair.suspect_ranges(router);
-                if pair.notice_relayers[0] == Some(router) {
-                    pair.suspect_noticed_ranges();
-                }
                 if self.routers.select_relayer(destination, usize::MAX, now) == Some(router) {
                     pair.is_filter_stale |= filter_id != cached_id;
                     if pair.held.is_some_and(|held| held.filter_id != filter_id) {
@@ -798,12 +851,11 @@ impl PublisherState {
                 }
                 self.cache_filter(destination, id, &filter);
             }
-            _ => return,
+            _ => {}
         }
         for relayer in lossy_relayers.into_iter().filter(|_| is_credible) {
             self.routers.record_loss(relayer, destination, now);
         }
-        self.advance_pair(destination, now);
     }
 
     fn cache_filter(&mut self, destination: ChainId, id: FilterId, filter: &Arc<ExitFilter>) {
@@ -840,9 +892,7 @@ impl PublisherState {
     fn send_periodic_notices(&mut self, now: Instant) {
         self.routers.remove_expired_entries(now);
         for relayer in self.routers.compare_relayers(now).into_iter().flatten() {
-            self.routers.record_push(relayer, (0, Vec::new()), self.stretch, now);
-            let probe = RouterRequest::Push { context: Bytes::new(), bundles: Vec::new() };
-            self.requests.push((relayer, probe));
+            self.push_probe(relayer, now);
         }
         let min_age = MIN_NOTICE_AGE.mul_f64(self.stretch).min(MAX_NOTICE_AGE);
         // A silent relayer may only be slow. If another one works, an urgent notice has gone through that.

@@ -22,8 +22,10 @@ use crate::{
 const MIN_RETURNED_CREDIT: u64 = CREDIT_WINDOW / 8;
 /// The credit that may bring nothing, a second. The burst is one window, which a failover may repeat.
 const WASTE_PER_SECOND: u64 = 256;
-/// A message counts as waste of 1, and one more for this many ranges.
+/// A message counts as waste of 1, and one more for this many ranges that its handling reads.
 const RANGES_PER_WASTE: usize = 64;
+/// Listing this many queued bundles counts as one such range.
+const QUEUED_BUNDLES_PER_RANGE: usize = 2;
 /// The gaps that are read for notices, a second and in a burst.
 const GAP_READS_PER_SECOND: u64 = 2_048;
 const GAP_READ_BURST: u64 = 4 * GAP_READS_PER_SECOND;
@@ -286,8 +288,14 @@ impl SubscriberState {
         }
     }
 
-    pub fn charge_message(&mut self, sender: Sender, message: &PeerMessage, now: Instant) {
-        self.charge_waste(sender, 1 + (message.get_ranges().len() / RANGES_PER_WASTE) as u64, now);
+    /// Returns the ranges that it has charged for. A notice is compared with all queued bundles of its source.
+    pub fn charge_message(&mut self, sender: Sender, message: &PeerMessage, now: Instant) -> usize {
+        let mut range_count = message.get_ranges().len();
+        if let PeerMessage::Notice(_) = message {
+            range_count += self.sources[&sender.1].queued.len() / QUEUED_BUNDLES_PER_RANGE;
+        }
+        self.charge_waste(sender, 1 + (range_count / RANGES_PER_WASTE) as u64, now);
+        range_count
     }
 
     fn charge_waste(&mut self, sender: Sender, waste: u64, now: Instant) {

@@ -34,6 +34,7 @@ pub struct Cluster {
     pub machines: BTreeMap<NodeId, MachineId>,
     /// The chains that have created their [`get_unlisted_token`].
     issuers: BTreeSet<u32>,
+    relayer_count: u16,
     protocol: buttonwood_protocol::testing::TestNetwork,
     transport: buttonwood_transport::testing::TestNetwork,
 }
@@ -51,9 +52,9 @@ pub fn sort(mut positions: Vec<u64>) -> Vec<u64> {
     positions
 }
 
-fn list_nodes() -> impl Iterator<Item = NodeId> {
+fn list_nodes(relayer_count: u16) -> impl Iterator<Item = NodeId> {
     let replicas = (0..CHAIN_COUNT).flat_map(|chain| list_replicas(GroupId::Chain(ChainId(chain))));
-    (0..RELAYER_COUNT).map(NodeId::Relayer).chain(GATEWAYS).chain(replicas)
+    (0..relayer_count).map(NodeId::Relayer).chain(GATEWAYS).chain(replicas)
 }
 
 impl Cluster {
@@ -63,8 +64,12 @@ impl Cluster {
     }
 
     pub fn with_seed(seed: u64) -> Self {
+        Self::with_relayers(seed, RELAYER_COUNT)
+    }
+
+    pub fn with_relayers(seed: u64, relayer_count: u16) -> Self {
         let mut transport = buttonwood_transport::testing::TestNetwork::default();
-        for node in list_nodes() {
+        for node in list_nodes(relayer_count) {
             transport.add_node(node, 0, &format!("{node}:1"));
         }
         let (balance, position) = (Amount(1 << 60), Position(0));
@@ -73,6 +78,7 @@ impl Cluster {
             chains: (0..CHAIN_COUNT).map(|_| MockChain::new()).collect(),
             machines: BTreeMap::new(),
             issuers: BTreeSet::new(),
+            relayer_count,
             protocol: buttonwood_protocol::testing::TestNetwork::new(
                 CHAIN_COUNT,
                 balance,
@@ -107,7 +113,7 @@ impl Cluster {
 
     /// Starts the nodes that are not running as honest ones, and lets them connect.
     pub fn start_remaining_nodes(&mut self) {
-        for node in list_nodes() {
+        for node in list_nodes(self.relayer_count) {
             match node {
                 _ if self.machines.contains_key(&node) => {}
                 NodeId::Replica { group: GroupId::Chain(chain), index } => {

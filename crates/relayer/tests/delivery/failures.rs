@@ -65,6 +65,20 @@ fn source_leaves_a_paused_relayer() {
 }
 
 #[test]
+fn source_leaves_two_paused_relayers_without_the_help_of_a_gateway() {
+    for running_index in 0..3 {
+        let mut cluster = Cluster::with_relayers(1, 3);
+        cluster.start_remaining_nodes();
+        let relayers = (0..3).filter(|index| *index != running_index).map(NodeId::Relayer);
+        for node in relayers.chain(GATEWAYS) {
+            cluster.simulation.set_paused(cluster.machines[&node], true);
+        }
+        cluster.publish_exits(SOURCE, 1);
+        cluster.wait_for_credits(DESTINATION, 1, DELIVERY_TIMEOUT);
+    }
+}
+
+#[test]
 fn a_cut_link_between_either_sequencer_and_the_primary_relayer_delays_no_exit_by_10_s() {
     // The cut falls at different times among the notices and the keepalives.
     for (idle_ms, chain) in

@@ -135,7 +135,9 @@ impl Execution<'_> {
             required_height = match selection {
                 Selection::Credit | Selection::Return(_) => draft_height,
                 Selection::Spent(height) => required_height.max(height),
-                Selection::Refused(error) | Selection::Postponed(error) | Selection::Undecided(error) => return Err(error),
+                Selection::Refused(error)
+                | Selection::Postponed(error)
+                | Selection::Undecided(error) => return Err(error),
             };
             Ok(())
         }));
