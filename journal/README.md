@@ -172,6 +172,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [TLS on public ports by default](product/public-tls.md)
 - [Signed answers](product/signed-answers.md)
 - [API keys](product/api-keys.md)
+- [How a replica learns that the network has API keys](product/replica-ports-and-api-keys.md)
 - [References and protocol version 2](product/references.md)
 - [Returns](product/returns.md)
 - [P-256, Ethereum and threshold wallets](product/wallet-keys.md)
@@ -392,3 +393,5 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [S19 and A87: a lying destination answers for its source](bugs/S19-A87-lying-destination-answers-for-source.md)
 - [S21: a member's incomplete requests fill a checker's memory](bugs/S21-partial-requests-fill-checker-memory.md)
 - [S22: on a low disk, spam is charged to an honest source](bugs/S22-spam-charged-to-honest-source.md)
+- [S204: a revoked key's `WaitForCredits` goes on delivering](bugs/S204-revoked-key-receives-credits.md)
+- [S208: replicas' ports serve a ledger without an API key](bugs/S208-replica-ports-ignore-api-keys.md)
