@@ -73,11 +73,22 @@ async fn retry_read<T, F: Future<Output = Result<T, ArchiveError>>>(
 }
 
 impl ArchiveReader {
+    /// Only an object that the store lacks, or whose checksum fails, is skipped. Any other error fails a read.
     pub async fn open(
         store: Arc<dyn ObjectStore>,
         network: NetworkId,
     ) -> Result<Self, ArchiveError> {
-        let store = ArchiveStore::new(store, network);
+        Self::open_with(store, network, false).await
+    }
+
+    /// With `skips_unreadable_objects`, so is one that keeps failing while another can be read.
+    pub async fn open_with(
+        store: Arc<dyn ObjectStore>,
+        network: NetworkId,
+        skips_unreadable_objects: bool,
+    ) -> Result<Self, ArchiveError> {
+        let mut store = ArchiveStore::new(store, network);
+        store.skips_unreadable_objects = skips_unreadable_objects;
         let load_twice = || async {
             let loaded = store.load_catalog().await?;
             let is_confirmed = loaded.is_intact || store.load_catalog().await? == loaded;
@@ -92,17 +103,25 @@ impl ArchiveReader {
         Ok(Self { store, catalog, catalog_object, part_lengths })
     }
 
-    /// Returns `None` for an object that is missing or damaged, or keeps failing while another can be read.
+    /// Returns `None` for an object that is skipped.
     async fn read_object<T, F: Future<Output = Result<T, ArchiveError>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Result<Option<T>, ArchiveError> {
-        if let Ok(value) = retry_read(&read).await {
+        let skip_lost_object = |result| match result {
+            Err(error @ ArchiveError::Unavailable { .. })
+                if !self.store.skips_unreadable_objects =>
+            {
+                Err(error)
+            }
+            result => Ok(result.ok()),
+        };
+        if let Some(value) = skip_lost_object(retry_read(&read).await)? {
             return Ok(Some(value));
         }
         let check_store = || self.store.read_log_header(self.catalog_object.unwrap_or_default());
         check_store().await?;
-        let value = read().await.ok();
+        let value = skip_lost_object(read().await)?;
         check_store().await.map(|_| value)
     }
 

@@ -63,6 +63,8 @@ pub(crate) struct LoadedCatalog {
 pub(crate) struct ArchiveStore {
     store: Arc<dyn ObjectStore>,
     pub network: NetworkId,
+    /// Whether an object for which the store answers with errors counts as lost.
+    pub skips_unreadable_objects: bool,
 }
 
 async fn run_request<T>(
@@ -92,7 +94,7 @@ fn ignore_damage<T>(result: Result<T, ArchiveError>) -> Result<Option<T>, Archiv
 
 impl ArchiveStore {
     pub fn new(store: Arc<dyn ObjectStore>, network: NetworkId) -> Self {
-        Self { store, network }
+        Self { store, network, skips_unreadable_objects: true }
     }
 
     pub async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, ArchiveError> {
@@ -211,7 +213,9 @@ impl ArchiveStore {
             let is_unconfirmed = headers.is_empty();
             let header = match ignore_damage(self.read_catalog_object(number, is_unconfirmed).await)
             {
-                Err(ArchiveError::Unavailable { .. }) if failure_count < MAX_UNREADABLE_OBJECTS => {
+                Err(ArchiveError::Unavailable { .. })
+                    if self.skips_unreadable_objects && failure_count < MAX_UNREADABLE_OBJECTS =>
+                {
                     failure_count += 1;
                     None
                 }

@@ -45,19 +45,19 @@ pub enum Command {
     Rows(Bytes),
     SetDeliveryProgress(DeliveryProgress),
     Compact(Compaction),
-    /// [`Self::Epoch`] with its entry's extension.
+    /// [`Self::Epoch`] with its entry's extension, as an earlier `rebuild` wrote it.
     ExtendedEpoch(EpochEntry, EpochExtension),
     /// [`Self::Replay`] for a chain that has rules in the registry version of the loss.
     ReplayUnderRules(Replay, ChainRules),
+    /// An epoch that `rebuild` has taken from an export, with its entry's extension.
+    ExportedEpoch(EpochEntry, EpochExtension),
 }
 
 impl Command {
     /// Returns the command that applies `entry` outside any sequencer's run.
     pub fn from_entry(mut entry: EpochEntry) -> Self {
-        match std::mem::take(&mut entry.extension) {
-            extension if extension.is_empty() => Self::Epoch(entry),
-            extension => Self::ExtendedEpoch(entry, extension),
-        }
+        let extension = std::mem::take(&mut entry.extension);
+        Self::ExportedEpoch(entry, extension)
     }
 
     /// Returns the form in the Raft log: the length of the Borsh encoding, and its LZ4 block. Rows are

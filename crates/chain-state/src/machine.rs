@@ -213,6 +213,16 @@ impl ChainMachine {
         cursor.expect("the store holds every node of the exit cursors")
     }
 
+    /// Does nothing unless the parent of `entry` is the current header.
+    fn apply_child_entry(
+        &mut self,
+        store: &mut Store,
+        entry: EpochEntry,
+        form: HistoryForm,
+    ) -> Option<Arc<Epoch>> {
+        (entry.parent_hash == self.header_hash).then(|| self.apply_entry(store, entry, form))
+    }
+
     /// Returns this chain's ledger over `state`.
     pub fn open_ledger<S: LedgerState>(&self, state: S) -> Ledger<S> {
         Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
@@ -243,12 +253,14 @@ impl StateMachine for ChainMachine {
         }
         match Command::decompress(command) {
             Command::Rows(rows) => self.apply_rows(store, &rows, None),
-            Command::Epoch(entry) => (entry.parent_hash == self.header_hash)
-                .then(|| self.apply_entry(store, entry, HistoryForm::Whole)),
-            Command::ExtendedEpoch(entry, extension) => (entry.parent_hash == self.header_hash)
-                .then(|| {
-                    self.apply_entry(store, EpochEntry { extension, ..entry }, HistoryForm::Whole)
-                }),
+            Command::Epoch(entry) => self.apply_child_entry(store, entry, HistoryForm::Whole),
+            Command::ExtendedEpoch(entry, extension) => {
+                self.apply_child_entry(store, EpochEntry { extension, ..entry }, HistoryForm::Whole)
+            }
+            Command::ExportedEpoch(entry, extension) => {
+                let entry = EpochEntry { extension, ..entry };
+                self.apply_child_entry(store, entry, HistoryForm::Compact)
+            }
             Command::SealedEpoch(sealed) => self.apply_sealed_epoch(store, sealed),
             Command::TimedEpoch(sealed, sealed_at_ms) => {
                 let epoch = self.apply_sealed_epoch(store, sealed)?;

@@ -28,7 +28,7 @@ use crate::failure::{Failure, FailureClass};
 use crate::operator::add_publication;
 use crate::output::print_notice;
 use crate::placement::{apply_topology_file, run_controller};
-use crate::recovery::{AssembleArguments, assemble_backup, extract_chain};
+use crate::recovery::{ArchiveArguments, AssembleArguments, assemble_backup, extract_chain};
 
 /// `deploy status` names this many of a host's nodes that are not ready.
 const MAX_LISTED_PROBLEMS: usize = 3;
@@ -113,6 +113,8 @@ enum DeployCommand {
         chain: ChainId,
         #[arg(long, value_name = "FILE")]
         output_file: PathBuf,
+        #[command(flatten)]
+        archive: ArchiveArguments,
     },
     /// Check, without a network or keys, that a backup restores every chain to its cut
     VerifyBackup {
@@ -212,8 +214,8 @@ pub async fn run_command(
         DeployCommand::AssembleBackup(arguments) => {
             assemble_backup(&Deployment::open(root)?, arguments).await
         }
-        DeployCommand::ExtractChain { chain, output_file } => {
-            extract_chain(&Deployment::open(root)?, chain, &output_file).await
+        DeployCommand::ExtractChain { chain, output_file, archive } => {
+            extract_chain(&Deployment::open(root)?, chain, &output_file, archive).await
         }
         DeployCommand::VerifyBackup { backup_directory, scratch_directory } => {
             verify_network_backup(&backup_directory, scratch_directory, options).await

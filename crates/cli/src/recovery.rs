@@ -5,13 +5,14 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use buttonwood_audit::ExportReader;
+use buttonwood_audit::{ExportError, ExportReader};
 use buttonwood_client::ErrorCode;
 use buttonwood_deployment::{
-    AssemblyOptions, CutOption, Deployment, ExportVisitor, LoadedNode, RecoverySources,
+    AssemblyOptions, CutOption, Deployment, ExportVisitor, LoadedNode, NodeConfig, RecoverySources,
     rebuild_chain,
 };
 use buttonwood_protocol::{ChainId, NodeId};
+use buttonwood_runtime::record_io_failure;
 use clap::Args;
 use serde_json::{Value, json};
 
@@ -40,6 +41,13 @@ impl From<SourceArguments> for RecoverySources {
 }
 
 #[derive(Args)]
+pub struct ArchiveArguments {
+    /// Count an object of the log archive as lost if the store answers for it only with errors
+    #[arg(long)]
+    skip_unreadable_objects: bool,
+}
+
+#[derive(Args)]
 pub struct AssembleArguments {
     /// A new directory
     #[arg(long, value_name = "DIRECTORY")]
@@ -49,6 +57,8 @@ pub struct AssembleArguments {
     /// Do not read the log archive, because its store is lost
     #[arg(long)]
     without_archive: bool,
+    #[command(flatten)]
+    archive: ArchiveArguments,
     /// Leave this chain out, which may allow a newer cut; can be repeated
     #[arg(long = "omit-chain", value_name = "CHAIN")]
     omitted_chains: Vec<ChainId>,
@@ -62,6 +72,10 @@ pub struct RebuildArguments {
     /// The TOML file of any of the chain's replicas
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// That replica's state directory, which has the aggregator's current addresses; under `host run`,
+    /// DATA_DIRECTORY/NODE [default: that of a --disk, or else the file's directory]
+    #[arg(long, value_name = "DIRECTORY")]
+    state_directory: Option<PathBuf>,
     #[arg(long, value_name = "FILE")]
     output_file: PathBuf,
     #[command(flatten)]
@@ -83,6 +97,10 @@ fn describe_option(option: &CutOption) -> Value {
     })
 }
 
+fn report_incomplete_backup(message: String, report: Value) -> Failure {
+    Failure::new(FailureClass::Incomplete, "BACKUP_INCOMPLETE", message).with_partial_report(report)
+}
+
 pub async fn assemble_backup(
     deployment: &Deployment,
     arguments: AssembleArguments,
@@ -90,6 +108,7 @@ pub async fn assemble_backup(
     let options = AssemblyOptions {
         sources: arguments.sources.into(),
         uses_archive: !arguments.without_archive && deployment.get_record(NodeId::Archiver).is_ok(),
+        skips_unreadable_objects: arguments.archive.skip_unreadable_objects,
         omitted_chains: arguments.omitted_chains,
         is_dry_run: arguments.dry_run,
     };
@@ -111,13 +130,26 @@ pub async fn assemble_backup(
         "sources": Vec::from_iter(sources.map(|(it, count)| json!({ "source": it, "group_count": count }))),
         "unusable": assembly.problems,
     });
+    let check_cut = |report| match &assembly.missed_cut {
+        None => Ok(report),
+        Some(cut) => {
+            let message = format!(
+                "the chosen cut is older than checkpoint {} of {}, which {} has had; see lost_ms and \
+                 unusable, and repair or add a source before you accept the loss",
+                cut.sequence,
+                format_time(cut.time_ms),
+                cut.source
+            );
+            Err(report_incomplete_backup(message, report))
+        }
+    };
     if let Some(backup) = assembly.backup {
-        return describe_backup(&arguments.output_directory, backup, report);
+        return describe_backup(&arguments.output_directory, backup, report).and_then(check_cut);
     }
     let message = match &assembly.options[..] {
         options if options.iter().any(|option| option.is_chosen) => {
             report["is_dry_run"] = true.into();
-            return Ok(report);
+            return check_cut(report);
         }
         [] => "no source holds a usable copy of the aggregator",
         _ => {
@@ -133,6 +165,7 @@ pub async fn extract_chain(
     deployment: &Deployment,
     chain: ChainId,
     output_file: &Path,
+    archive: ArchiveArguments,
 ) -> Result<Value, Failure> {
     if deployment.get_record(NodeId::Archiver).is_err() {
         return Err(Failure::from_code(
@@ -140,8 +173,16 @@ pub async fn extract_chain(
             "the deployment has no archiver",
         ));
     }
-    deployment.extract_chain(chain, output_file).await.map_err(convert_backup_error)?;
-    Ok(json!({ "file": output_file.display().to_string(), "chain": chain.0 }))
+    let problems = deployment.extract_chain(chain, output_file, archive.skip_unreadable_objects);
+    let problems = problems.await.map_err(convert_backup_error)?;
+    let report = json!({ "file": output_file.display().to_string(), "chain": chain.0, "unusable": problems });
+    match problems.first() {
+        None => Ok(report),
+        Some(problem) => {
+            let message = format!("the file is written, but its log may end early: {problem}");
+            Err(report_incomplete_backup(message, report))
+        }
+    }
 }
 
 /// Returns `None` without `paths`.
@@ -158,11 +199,15 @@ fn open_exports(paths: Vec<PathBuf>) -> Result<Option<ExportVisitor>, Failure> {
     let has_exports = !exports.is_empty();
     let visitor: ExportVisitor = Arc::new(move |visit_epoch| {
         exports.iter().try_for_each(|(_, path)| {
-            let describe =
-                |error: &dyn ToString| format!("{}: {}", path.display(), error.to_string());
-            let file = BufReader::new(File::open(path).map_err(|error| describe(&error))?);
-            let (mut reader, _) = ExportReader::open(file).map_err(|error| describe(&error))?;
-            while let Some(epochs) = reader.read_epochs().map_err(|error| describe(&error))? {
+            let describe = |error| {
+                if let ExportError::Io(error) = &error {
+                    record_io_failure(error);
+                }
+                format!("{}: {error}", path.display())
+            };
+            let file = BufReader::new(File::open(path).map_err(|error| describe(error.into()))?);
+            let (mut reader, _) = ExportReader::open(file).map_err(describe)?;
+            while let Some(epochs) = reader.read_epochs().map_err(describe)? {
                 epochs.into_iter().try_for_each(&mut *visit_epoch)?;
             }
             Ok(())
@@ -175,9 +220,11 @@ pub async fn rebuild(
     arguments: RebuildArguments,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let RebuildArguments { config, output_file, sources, exports } = arguments;
-    let (node, exports, sources) =
-        (LoadedNode::load(&config)?, open_exports(exports)?, sources.into());
+    let RebuildArguments { config, state_directory, output_file, sources, exports } = arguments;
+    let (exports, sources) = (open_exports(exports)?, RecoverySources::from(sources));
+    let group = NodeConfig::read(&config)?.node.get_group();
+    let state_directory = state_directory.or_else(|| sources.find_state_directory(group?));
+    let node = LoadedNode::load_with_state(&config, state_directory)?;
     let report = rebuild_chain(&node, &sources, exports, &output_file, options.get_timeout()).await;
     let report = report.map_err(convert_backup_error)?;
     let exported_epoch_count = report.certified_height.0.saturating_sub(report.log_height.0);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use crate::{
     DIRECT_IO_ALIGNMENT_BYTES, DiskSpace, File, FileLock, FileStatus, FileSystem, LockedFile,
+    record_io_failure,
 };
 
 pub(crate) struct NativeFileSystem;
@@ -34,10 +35,10 @@ fn with_aligned_buffer<T>(length: usize, operation: impl FnOnce(&mut [u8]) -> T)
 impl File for NativeFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if !self.is_direct {
-            return self.file.read_exact_at(buffer, offset);
+            return self.file.read_exact_at(buffer, offset).inspect_err(record_io_failure);
         }
         with_aligned_buffer(buffer.len(), |aligned| {
-            self.file.read_exact_at(aligned, offset)?;
+            self.file.read_exact_at(aligned, offset).inspect_err(record_io_failure)?;
             buffer.copy_from_slice(aligned);
             Ok(())
         })
@@ -45,24 +46,24 @@ impl File for NativeFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if !self.is_direct || bytes.as_ptr().addr().is_multiple_of(DIRECT_IO_ALIGNMENT_BYTES) {
-            return self.file.write_all_at(bytes, offset);
+            return self.file.write_all_at(bytes, offset).inspect_err(record_io_failure);
         }
         with_aligned_buffer(bytes.len(), |aligned| {
             aligned.copy_from_slice(bytes);
-            self.file.write_all_at(aligned, offset)
+            self.file.write_all_at(aligned, offset).inspect_err(record_io_failure)
         })
     }
 
     fn get_status(&self) -> io::Result<FileStatus> {
-        self.file.metadata().map(convert_metadata)
+        self.file.metadata().inspect_err(record_io_failure).map(convert_metadata)
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_len(length)
+        self.file.set_len(length).inspect_err(record_io_failure)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data().inspect_err(record_io_failure)
     }
 
     fn is_direct(&self) -> bool {
@@ -74,8 +75,8 @@ impl File for NativeFile {
     }
 
     fn wait_for_orphaned_writes(&self) -> io::Result<()> {
-        self.file.lock()?;
-        self.file.unlock()
+        self.file.lock().inspect_err(record_io_failure)?;
+        self.file.unlock().inspect_err(record_io_failure)
     }
 
     #[cfg(target_os = "linux")]
@@ -116,14 +117,21 @@ fn build_open_options() -> fs::OpenOptions {
 
 impl FileSystem for NativeFileSystem {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(NativeFile { file: build_open_options().open(path)?, is_direct: false }))
+        Ok(Arc::new(NativeFile {
+            file: build_open_options().open(path).inspect_err(record_io_failure)?,
+            is_direct: false,
+        }))
     }
 
     fn open_direct(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         #[cfg(target_os = "linux")]
         {
             use std::os::unix::fs::OpenOptionsExt;
-            match build_open_options().custom_flags(libc::O_DIRECT).open(path) {
+            match build_open_options()
+                .custom_flags(libc::O_DIRECT)
+                .open(path)
+                .inspect_err(record_io_failure)
+            {
                 // The file system does not support `O_DIRECT`.
                 Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
                 result => return Ok(Arc::new(NativeFile { file: result?, is_direct: true })),
@@ -133,48 +141,55 @@ impl FileSystem for NativeFileSystem {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        let file = build_open_options().create(true).truncate(true).open(path)?;
+        let file = build_open_options()
+            .create(true)
+            .truncate(true)
+            .open(path)
+            .inspect_err(record_io_failure)?;
         Ok(Arc::new(NativeFile { file, is_direct: false }))
     }
 
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        fs::rename(source, destination)
+        fs::rename(source, destination).inspect_err(record_io_failure)
     }
 
     fn link(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        fs::hard_link(source, destination)
+        fs::hard_link(source, destination).inspect_err(record_io_failure)
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        if fs::symlink_metadata(path)?.is_dir() {
-            fs::remove_dir_all(path)
+        if fs::symlink_metadata(path).inspect_err(record_io_failure)?.is_dir() {
+            fs::remove_dir_all(path).inspect_err(record_io_failure)
         } else {
-            fs::remove_file(path)
+            fs::remove_file(path).inspect_err(record_io_failure)
         }
     }
 
     fn get_status(&self, path: &Path) -> io::Result<FileStatus> {
-        fs::metadata(path).map(convert_metadata)
+        fs::metadata(path).inspect_err(record_io_failure).map(convert_metadata)
     }
 
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(directory)?
+        let mut names = fs::read_dir(directory)
+            .inspect_err(record_io_failure)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect::<io::Result<Vec<_>>>()?;
+            .collect::<io::Result<Vec<_>>>()
+            .inspect_err(record_io_failure)?;
         names.sort_unstable();
         Ok(names)
     }
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
-        fs::create_dir_all(directory)
+        fs::create_dir_all(directory).inspect_err(record_io_failure)
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        fs::File::open(directory)?.sync_all()
+        fs::File::open(directory).and_then(|file| file.sync_all()).inspect_err(record_io_failure)
     }
 
     fn lock_directory(&self, directory: &Path) -> io::Result<FileLock> {
-        Ok(Box::new(LockedFile::try_lock(fs::File::open(directory)?)?))
+        let lock = fs::File::open(directory).and_then(LockedFile::try_lock);
+        Ok(Box::new(lock.inspect_err(record_io_failure)?))
     }
 
     fn measure_space(&self, path: &Path) -> io::Result<DiskSpace> {

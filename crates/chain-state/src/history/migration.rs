@@ -9,6 +9,7 @@ use buttonwood_protocol::Height;
 use buttonwood_storage::{RecordLocation, StorageError, Store, StoreView, decode_value};
 
 use super::{BlockExtent, BlockLocation, EpochBlock, MAX_STAGED_RECORD_BYTES};
+use crate::archived_epoch::unpack_record;
 use crate::tables::{BLOCKS, CERTIFICATES, EPOCHS, MIGRATION};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -161,14 +162,17 @@ fn read_next_epochs(
     };
     for height in (first_height.0..=progress.last_height.0).map(Height) {
         let [record, _, certificate] = locate_parts(height)?;
-        if record.get_length() > MAX_STAGED_RECORD_BYTES {
+        // An earlier `rebuild` has stored epochs of protocol version 2 here, which are in rows.
+        let record = (record.get_length() <= MAX_STAGED_RECORD_BYTES)
+            .then(|| archive.try_read_record(record).map(unpack_record))
+            .transpose()?;
+        let Some(record) = record.filter(|it| it.len() <= MAX_STAGED_RECORD_BYTES) else {
             if epochs.is_empty() {
                 return read_whole_epoch(height);
             }
             break;
-        }
-        let (record, certificate) =
-            (archive.try_read_record(record)?, archive.try_read_record(certificate)?);
+        };
+        let certificate = archive.try_read_record(certificate)?;
         extent.last_height = height;
         extent.record_bytes += record.len() as u32;
         epochs.push((decode_value(&certificate), record));

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use super::recall::RecordField;
 use super::*;
 use crate::tables::COMMAND_PARTS;
-use crate::testing::{TestChain, build_row_command};
+use crate::testing::{FIRST_EXTENDED_KEY_SEED, TestChain, build_row_command};
 use crate::{ChainMachine, Command, EpochEntry, EpochReader, EpochSource, ItemReader, ProvenKind};
 
 const LARGE_HEIGHT: u64 = 150;
@@ -195,6 +195,32 @@ fn old_history_reads_the_same_after_each_step_of_its_migration() {
 #[test]
 fn a_migration_discards_no_epoch_that_has_replaced_an_old_one() {
     check_migration(180);
+}
+
+#[test]
+fn epochs_in_rows_that_an_earlier_rebuild_has_archived_whole_are_migrated() {
+    let mut chain = TestChain::new();
+    for index in 0..40 {
+        // The records of the larger epochs fit a block as rows, or not at all.
+        let count = [(10, 1_600), (20, 6_000)].into_iter().find(|it| it.0 == index);
+        let seed = FIRST_EXTENDED_KEY_SEED + index;
+        let mut entry = chain.seal_random_epoch(seed, count.map_or(6, |it| it.1), false).entry;
+        let extension = std::mem::take(&mut entry.extension);
+        let command = Command::ExtendedEpoch(entry, extension).compress();
+        chain.machine.apply(&mut chain.store, &command).unwrap();
+    }
+    (0..2).for_each(|seed| chain.apply_random_epoch(seed, 2));
+    let expected = chain.export_epochs();
+    while let Some(step) =
+        MigrationStep::prepare(&chain.store.get_view(), chain.machine.get_genesis_chunks()).unwrap()
+    {
+        chain.machine.apply(&mut chain.store, &Command::Migrate(step).compress());
+    }
+    chain.reload_from_snapshot();
+    assert!(chain.export_epochs() == expected);
+    let is_compacted =
+        |height| matches!(locate_epoch(&chain, Height(height)), EpochSource::Compacted { .. });
+    assert_eq!([1, 11, 21, 40].map(is_compacted), [true, false, false, true]);
 }
 
 /// Builds and migrates a history in which one block regenerates another certificate, and one fails to

@@ -6,7 +6,7 @@ use buttonwood_protocol::{
     CertifiedEpoch, ChainGenesis, CheckpointInclusion, ClaimPolicy, EpochHeader, Hash, Height,
     RegistryVersion, VersionedPolicy,
 };
-use buttonwood_replication::{MAX_COMMAND_BYTES, ReplicatedState, StateMachine, replay_log_with};
+use buttonwood_replication::{ReplicatedState, StateMachine, replay_log_with};
 use buttonwood_storage::{DataDirectory, Store};
 use bytes::Bytes;
 
@@ -78,13 +78,13 @@ impl ReplayedChain {
     }
 
     /// Takes an export's epochs in order. If `epoch` is the next one, it applies it, and returns the
-    /// command that does so. A record that is not the certified one fails or panics.
-    pub fn add_epoch(&mut self, epoch: CertifiedEpoch) -> Result<Option<Bytes>, String> {
+    /// log entries that do so. A record that is not the certified one fails or panics.
+    pub fn add_epoch(&mut self, epoch: CertifiedEpoch) -> Result<Vec<Bytes>, String> {
         let (CertifiedEpoch { certificate, record }, current) = (epoch, self.get_header().clone());
         let (header, height) = (&certificate.header, certificate.header.height);
         let hash = header.compute_hash();
         if height <= current.stored_height {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         if height <= current.height && self.headers.has_header(height, &hash) == Some(false)
             || height > current.height && header.previous_hash != self.state.machine.header_hash
@@ -98,7 +98,7 @@ impl ReplayedChain {
         verified.map_err(|error| format!("the certificate of exported epoch {height}: {error}"))?;
         self.inclusions.insert(height, certificate.inclusion);
         if height <= current.height {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let inclusions = (current.stored_height.0 + 1..=header.stored_height.0).map(|height| {
             let inclusion = self.inclusions.remove(&Height(height));
@@ -106,11 +106,8 @@ impl ReplayedChain {
         });
         let epoch = ReplayableEpoch { record, inclusions: inclusions.collect::<Result<_, _>>()? };
         let ReplicatedState { machine, store } = &mut self.state;
-        let command = Command::from_entry(machine.build_entry(store, epoch)).compress();
-        if command.len() > MAX_COMMAND_BYTES {
-            return Err(format!("exported epoch {height} exceeds {MAX_COMMAND_BYTES} bytes"));
-        }
-        machine.apply(store, &command);
+        let commands = Command::from_entry(machine.build_entry(store, epoch)).split_into_entries();
+        commands.iter().for_each(|command| _ = machine.apply(store, command));
         if machine.header_hash != hash {
             return Err(format!("exported epoch {height} does not yield its certified header"));
         }
@@ -119,7 +116,7 @@ impl ReplayedChain {
             machine.prepare_flush(store);
             store.freeze().try_run().map_err(|error| error.to_string())?;
         }
-        Ok(Some(command))
+        Ok(commands)
     }
 
     /// Returns the command after which the chain accepts no token, until its authority sets a policy.
@@ -135,7 +132,30 @@ impl ReplayedChain {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::TestChain;
+    use crate::MigrationStep;
+    use crate::testing::{FIRST_EXTENDED_KEY_SEED, TestChain};
+
+    #[test]
+    fn exported_epochs_with_every_feature_leave_nothing_to_migrate() {
+        let mut original = TestChain::new();
+        (0..140).for_each(|index| original.apply_random_epoch(FIRST_EXTENDED_KEY_SEED + index, 6));
+        let (exports, empty) = (original.export_epochs(), TestChain::new());
+        let state = ReplicatedState { machine: empty.machine, store: empty.store };
+        let mut rebuilt =
+            ReplayedChain { state, headers: HeldHeaders::default(), inclusions: BTreeMap::new() };
+        let mut replica = TestChain::new();
+        for epoch in exports.clone() {
+            for command in rebuilt.add_epoch(epoch).unwrap() {
+                replica.machine.apply(&mut replica.store, &command);
+            }
+        }
+        assert_eq!(replica.machine.get_header(), &exports.last().unwrap().certificate.header);
+        let (view, chunks) = (replica.store.get_view(), replica.machine.get_genesis_chunks());
+        assert!(MigrationStep::prepare(&view, chunks).unwrap().is_none());
+        assert!(replica.machine.find_offload_limit(&replica.store) > 0);
+        let stored = replica.export_epochs();
+        assert!(stored.len() > 130 && exports.starts_with(&stored));
+    }
 
     #[test]
     fn a_header_that_a_rewind_has_replaced_is_no_longer_held() {

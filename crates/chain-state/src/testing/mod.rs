@@ -1,5 +1,6 @@
 //! A machine on a temporary store, and epochs with every kind of item for it.
 
+mod exports;
 mod random_epochs;
 
 use std::sync::Arc;

@@ -11,26 +11,29 @@ use std::sync::Arc;
 
 use buttonwood_aggregator::{CutChoice, list_cut_choices, read_cut};
 use buttonwood_archiver::ChunkSink;
-use buttonwood_chain::{HeldHeaders, ReplayedChain, check_backup_holds_header};
+use buttonwood_chain::{HeldHeaders, ReplayedChain};
 use buttonwood_protocol::{ChainId, Checkpoint, EpochHeader, GroupId, Hash, NodeId, Registry};
 use buttonwood_replication::BackupEditor;
+use buttonwood_runtime::Host;
 use buttonwood_storage::{ColdSegment, DataDirectory};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::NetworkBackupReport;
 use super::cut_check::{check_cut_registry, check_cut_sequence};
-use super::cut_selection::{list_useful_choices, select_cut};
+use super::cut_selection::{MAX_EXTRA_LOSS_MS, list_useful_choices, select_cut};
 use super::manifest::{BackupManifest, get_genesis_path, get_group_path};
 use super::partial_directory::PartialDirectory;
-use super::sources::{CopySet, GroupCopy, RecoverySources, get_concurrency};
+use super::sources::{CopySet, GroupCopy, RecordedCut, RecoverySources, get_concurrency};
 use crate::Deployment;
-use crate::backup::{BackupError, BackupWriter, ObjectDirectory, run_isolated};
+use crate::backup::{BackupError, BackupWriter, ObjectDirectory, TrialObjects, run_isolated};
 use crate::error::IoContext;
 use crate::files::{CHAIN_GENESIS, PUBLIC_MODE, replace_file};
 
 pub struct AssemblyOptions {
     pub sources: RecoverySources,
     pub uses_archive: bool,
+    /// An object of the archive for which the store answers with errors then counts as lost.
+    pub skips_unreadable_objects: bool,
     /// They are not read, so they neither hold the cut back nor stall the replay.
     pub omitted_chains: Vec<ChainId>,
     /// Stops once the cut is chosen.
@@ -43,7 +46,8 @@ pub struct CutOption {
     /// That of the aggregator's copy.
     pub source: String,
     pub lost_ms: u64,
-    pub lost_exit_count: u64,
+    /// `None` if damage hides the newest checkpoint.
+    pub lost_exit_count: Option<u64>,
     /// They stay halted, unless their disks or other copies hold the cut.
     pub lacking_chains: Vec<ChainId>,
     pub is_chosen: bool,
@@ -57,6 +61,8 @@ pub struct AssemblyReport {
     /// How many groups each source has given.
     pub source_counts: BTreeMap<String, usize>,
     pub problems: Vec<String>,
+    /// The newest known checkpoint, if the chosen cut is older and something could not be used.
+    pub missed_cut: Option<RecordedCut>,
 }
 
 struct ChainCopy {
@@ -102,11 +108,16 @@ impl Deployment {
             backup: None,
             source_counts: BTreeMap::new(),
             problems: Vec::new(),
+            missed_cut: None,
         };
         if let Some(index) = chosen_index.filter(|_| !options.is_dry_run) {
             let written =
                 assembly.write_backup(index, partial.get_path(), &mut report.source_counts);
             report.backup = Some(written.await?.build_report(BTreeMap::new()));
+        }
+        report.missed_cut = chosen_index.and_then(|index| assembly.find_missed_cut(index));
+        if options.uses_archive && !assembly.copies.has_archived_cut() {
+            assembly.copies.problems.push("the log archive records no cut".to_owned());
         }
         // Each base that was read names the same damaged objects.
         report.problems = Vec::from_iter(BTreeSet::from_iter(assembly.copies.problems.drain(..)));
@@ -121,7 +132,9 @@ impl Deployment {
 impl Assembly<'_> {
     async fn choose_cut(&mut self) -> Result<Option<usize>, BackupError> {
         if self.options.uses_archive {
-            self.copies.open_archive(self.deployment).await?;
+            self.copies
+                .open_archive(self.deployment, self.options.skips_unreadable_objects)
+                .await?;
         }
         let omitted_chains = &self.options.omitted_chains;
         let is_needed =
@@ -162,10 +175,14 @@ impl Assembly<'_> {
     async fn replay_chains(&mut self, copies: Vec<GroupCopy>) -> Result<(), BackupError> {
         let replay = async |copy: GroupCopy| {
             let GroupId::Chain(chain) = copy.group else { unreachable!("the copy is of a chain") };
-            let (deployment, registry) = (self.deployment.clone(), self.registry.clone());
+            let genesis = match self.deployment.read_chain_genesis(chain, &self.registry) {
+                // This copy of the deployment may lack a member's admission.
+                Err(error) if !self.own_chains.contains(&chain) => {
+                    return Ok((chain, copy, Err(error.to_string())));
+                }
+                result => result?,
+            };
             let inspect = async move |directory: &DataDirectory| {
-                let genesis = deployment.read_chain_genesis(chain, &registry);
-                let genesis = genesis.map_err(|error| error.to_string())?;
                 Ok(Arc::new(ReplayedChain::open(directory, &genesis).await?.headers))
             };
             self.copies.inspect_copy(&copy, inspect).await.map(|result| (chain, copy, result))
@@ -214,19 +231,38 @@ impl Assembly<'_> {
         Ok(())
     }
 
+    /// Returns the newest checkpoint that a source yields or has recorded.
+    fn find_newest_cut(&self) -> Option<RecordedCut> {
+        let yielded = list_useful_choices(&self.choices).first().map(|index| {
+            let Checkpoint { sequence, time_ms, .. } = self.choices[*index].checkpoint;
+            RecordedCut { sequence, time_ms, source: self.choice_copies[*index].source.clone() }
+        });
+        self.copies.recorded_cut.clone().into_iter().chain(yielded).max_by_key(|cut| cut.time_ms)
+    }
+
+    fn find_missed_cut(&self, chosen_index: usize) -> Option<RecordedCut> {
+        let max_time_ms = self.choices[chosen_index].checkpoint.time_ms + MAX_EXTRA_LOSS_MS;
+        let is_newer = |cut: &RecordedCut| cut.time_ms > max_time_ms;
+        let has_skipped_data = !self.copies.problems.is_empty()
+            || self.choices.iter().all(|choice| choice.checkpoint.time_ms <= max_time_ms);
+        self.find_newest_cut().filter(|cut| has_skipped_data && is_newer(cut))
+    }
+
     fn describe_choices(&self, chosen_index: Option<usize>) -> Vec<CutOption> {
         let mut indexes = list_useful_choices(&self.choices);
         let Some(newest) = indexes.first().map(|index| &self.choices[*index]) else {
             return Vec::new();
         };
+        let newest_time_ms = self.find_newest_cut().map_or(0, |cut| cut.time_ms);
         indexes.extend(chosen_index.filter(|index| !indexes.contains(index)));
         Vec::from_iter(indexes.into_iter().map(|index| {
             let CutChoice { checkpoint, position_sum, lacking_chains, .. } = &self.choices[index];
             CutOption {
                 checkpoint: *checkpoint,
                 source: self.choice_copies[index].source.clone(),
-                lost_ms: newest.checkpoint.time_ms.saturating_sub(checkpoint.time_ms),
-                lost_exit_count: newest.position_sum.saturating_sub(*position_sum) as u64,
+                lost_ms: newest_time_ms.saturating_sub(checkpoint.time_ms),
+                lost_exit_count: (newest.checkpoint.time_ms == newest_time_ms)
+                    .then(|| newest.position_sum.saturating_sub(*position_sum) as u64),
                 lacking_chains: lacking_chains.clone(),
                 is_chosen: Some(index) == chosen_index,
             }
@@ -317,11 +353,10 @@ impl Assembly<'_> {
             }
             let genesis = Arc::new(self.deployment.read_chain_genesis(chain, &self.registry)?);
             if has_header.is_none() {
-                let (genesis, header) = (genesis.clone(), header.clone());
-                let inspect = async move |directory: &DataDirectory| {
-                    check_backup_holds_header(directory, &genesis, &header).await
-                };
-                if let Err(error) = self.copies.inspect_copy(copy, inspect).await? {
+                let objects = self.open_trial_objects(chain)?;
+                let check =
+                    self.copies.check_header(copy, objects, genesis.clone(), header.clone());
+                if let Err(error) = check.await? {
                     cause = format!("its copy from {}: {error}", copy.source);
                     continue;
                 }
@@ -333,6 +368,17 @@ impl Assembly<'_> {
             return Ok(Ok((copy.source.clone(), file_hash)));
         }
         Ok(Err(cause))
+    }
+
+    /// A recovery without the archive does not read the store, which may be lost.
+    fn open_trial_objects(&self, chain: ChainId) -> Result<TrialObjects, BackupError> {
+        let group = GroupId::Chain(chain);
+        let has_store = self.options.uses_archive && self.own_chains.contains(&chain);
+        let node =
+            has_store.then(|| self.deployment.load_node(NodeId::Replica { group, index: 0 }));
+        let host = node.transpose()?.map(|node| node.attach_object_store(Host::real()));
+        let store = host.and_then(|host| host.get_object_store().cloned());
+        Ok(TrialObjects::new(self.options.sources.list_object_directories(group)?, store))
     }
 
     async fn write_file(
@@ -360,12 +406,9 @@ impl Assembly<'_> {
         segments: &[ColdSegment],
         directory: &Path,
     ) -> Result<(), BackupError> {
-        let open_objects = |path: &Path| match path.is_dir() {
-            true => ObjectDirectory::new(&get_group_path(path, group), group),
-            false => ObjectDirectory::new(path, group),
-        };
-        let sources =
-            Vec::from_iter(self.options.sources.backups.iter().map(|it| open_objects(it)));
-        open_objects(directory).link_available_objects(segments, &sources).await
+        let sources = self.options.sources.list_object_directories(group)?;
+        ObjectDirectory::new(&get_group_path(directory, group), group)
+            .link_available_objects(segments, &sources)
+            .await
     }
 }

@@ -6,7 +6,7 @@ use buttonwood_aggregator::CutChoice;
 use buttonwood_protocol::ChainId;
 
 /// A cut may be this much older than the newest acceptable one, if it then lacks fewer chains.
-const MAX_EXTRA_LOSS_MS: u64 = 1_000;
+pub(super) const MAX_EXTRA_LOSS_MS: u64 = 1_000;
 
 /// A later history has a higher registry version, and may use sequences again.
 fn get_recency(choice: &CutChoice) -> impl Ord + use<> {

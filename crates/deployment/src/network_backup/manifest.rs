@@ -101,7 +101,7 @@ impl BackupFiles {
         let scratch = tempfile::TempDir::with_prefix_in(".restore-", &self.scratch_directory);
         let scratch = scratch.with_path("write in", &self.scratch_directory)?;
         let (path, parent) = (get_group_path(&self.directory, group), scratch.path().to_owned());
-        if !path.exists() {
+        if !path.try_exists().with_path("read", &path)? {
             return Err(BackupError::Invalid(format!("{} is missing", path.display())));
         }
         let identity =
@@ -207,10 +207,14 @@ impl NetworkBackup {
         directory: &Path,
         expected_network: Option<NetworkId>,
     ) -> Result<Self, BackupError> {
-        match BACKUP_MANIFEST.read(&directory.join(MANIFEST_FILE), expected_network) {
+        let path = directory.join(MANIFEST_FILE);
+        match BACKUP_MANIFEST.read(&path, expected_network) {
             Ok((_, manifest)) => Ok(Self { directory: directory.to_owned(), manifest }),
             Err(error) if error.code == ConfigErrorCode::ForeignData => {
                 Err(DeploymentError::from(error).into())
+            }
+            Err(error) if error.code == ConfigErrorCode::Unreadable && path.is_file() => {
+                Ok(Err(std::io::Error::other(error.cause)).with_path("read", &path)?)
             }
             Err(error) => Err(BackupError::Invalid(error.to_string())),
         }

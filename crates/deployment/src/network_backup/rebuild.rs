@@ -8,18 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_archiver::ChunkSink;
-use buttonwood_chain::{ReplayedChain, check_backup_holds_header};
+use buttonwood_chain::ReplayedChain;
 use buttonwood_messages::aggregator::GetChain;
 use buttonwood_messages::recovery::GetRecoveryStatus;
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{CertifiedEpoch, ChainGenesis, ChainId, EpochHeader, GroupId, Height};
 use buttonwood_replication::{BackupEditor, export_empty_group};
-use buttonwood_runtime::Host;
+use buttonwood_runtime::{Host, record_io_failure};
 use buttonwood_storage::DataDirectory;
 use tokio::time::Instant;
 
 use super::sources::{CopySet, GroupCopy, RecoverySources};
-use crate::backup::{BackupError, BackupWriter, ObjectDirectory};
+use crate::backup::{BackupError, BackupWriter, ObjectDirectory, TrialObjects};
 use crate::error::IoContext;
 use crate::files::{get_parent, sync_parent_directory};
 use crate::retry::retry_until;
@@ -54,11 +54,17 @@ fn publish_file(source: &Path, path: &Path) -> Result<(), BackupError> {
 }
 
 impl Deployment {
-    /// Writes what the log archive holds of `chain` as a replica's backup.
-    pub async fn extract_chain(&self, chain: ChainId, path: &Path) -> Result<(), BackupError> {
+    /// Writes what the log archive holds of `chain` as a replica's backup. Returns what was missing or
+    /// damaged, for which that backup may end early.
+    pub async fn extract_chain(
+        &self,
+        chain: ChainId,
+        path: &Path,
+        skips_unreadable_objects: bool,
+    ) -> Result<Vec<String>, BackupError> {
         check_is_new(path)?;
         let mut copies = CopySet::create(self.get_network_id(), get_parent(path))?;
-        copies.open_archive(self).await?;
+        copies.open_archive(self, skips_unreadable_objects).await?;
         let copy =
             copies.read_next_bases(vec![GroupId::Chain(chain)]).await?.pop().ok_or_else(|| {
                 let problems =
@@ -67,7 +73,7 @@ impl Deployment {
                     "the log archive has no base of chain {chain}{problems}"
                 ))
             })?;
-        publish_file(&copy.path, path)
+        publish_file(&copy.path, path).map(|()| copies.problems)
     }
 }
 
@@ -79,7 +85,8 @@ async fn fetch_certified_header(
 ) -> Result<EpochHeader, DeploymentError> {
     let endpoint = node.create_client(Host::real());
     let aggregator = &AggregatorClient::new(&endpoint);
-    let header = retry_until(Instant::now() + timeout, "the chain's certified header", || async {
+    let condition = "the chain's certified header (if the aggregator has moved, pass a --state-directory that knows its addresses)";
+    let header = retry_until(Instant::now() + timeout, condition, || async {
         let status = aggregator.call(GetRecoveryStatus).await.map_err(|error| error.to_string())?;
         status.halt.map_or(Ok(()), |halt| Err(halt.to_string()))?;
         Ok(aggregator.call(GetChain { chain }).await.map_err(|error| error.to_string())?.header)
@@ -93,6 +100,7 @@ struct Rebuild {
     copies: CopySet,
     genesis: Arc<ChainGenesis>,
     header: EpochHeader,
+    objects: TrialObjects,
 }
 
 /// `node` is any replica of the chain. Exports are used only if no log reaches the header.
@@ -109,7 +117,10 @@ pub async fn rebuild_chain(
         (GroupId::Chain(chain), fetch_certified_header(node, chain, timeout).await?);
     let genesis = Arc::new(node.build_chain_genesis_reader()().map_err(DeploymentError::from)?);
     let copies = CopySet::create(node.config.network, get_parent(path))?;
-    let mut rebuild = Rebuild { copies, genesis, header: header.clone() };
+    let directories = sources.list_object_directories(group)?;
+    let store = node.attach_object_store(Host::real()).get_object_store().cloned();
+    let objects = TrialObjects::new(directories.clone(), store);
+    let mut rebuild = Rebuild { copies, genesis, header: header.clone(), objects };
     let mut copies = rebuild.copies.read_sources(sources, |found| found == group).await?;
     if exports.is_some() {
         copies.push(rebuild.write_empty_copy(group).await?);
@@ -144,8 +155,7 @@ pub async fn rebuild_chain(
                 current.height
             )));
         }
-        let objects = [ObjectDirectory::new(&copy.path, group)];
-        ObjectDirectory::new(path, group).link_objects(&cold_segments, &objects).await?;
+        ObjectDirectory::new(path, group).link_objects(&cold_segments, &directories).await?;
         publish_file(&output.path, path)?;
         let (source, problems) = (copy.source, rebuild.copies.problems);
         return Ok(RebuildReport { certified_height: header.height, source, log_height, problems });
@@ -165,7 +175,8 @@ impl Rebuild {
         let directory = DataDirectory::open(&Host::real(), &path, identity);
         let directory = directory.map_err(std::io::Error::other).with_path("create", &path)?;
         let mut writer = BackupWriter::create(&copy.path, identity)?;
-        for chunk in export_empty_group(&directory).await.map_err(BackupError::Invalid)? {
+        let chunks = export_empty_group(&directory).await.map_err(std::io::Error::other);
+        for chunk in chunks.with_path("write in", &path)? {
             writer.write_chunk(chunk).with_path("write", &copy.path)?;
         }
         writer.persist(&copy.path).map(|_| copy)
@@ -189,10 +200,11 @@ impl Rebuild {
             let append_epochs = async move |directory: &DataDirectory| {
                 let mut chain = ReplayedChain::open(directory, &genesis).await?;
                 let mut append_command = |command| {
-                    writer.write_chunk(editor.append_command(command)).map_err(|it| it.to_string())
+                    let result = writer.write_chunk(editor.append_command(command));
+                    result.inspect_err(record_io_failure).map_err(|error| error.to_string())
                 };
                 visit_epochs(&mut |epoch| match epoch.certificate.header.height <= height {
-                    true => chain.add_epoch(epoch)?.map_or(Ok(()), &mut append_command),
+                    true => chain.add_epoch(epoch)?.into_iter().try_for_each(&mut append_command),
                     false => Ok(()),
                 })?;
                 append_command(chain.build_closed_policy())?;
@@ -207,9 +219,8 @@ impl Rebuild {
         writer.write_chunk(end).with_path("write", &output.path)?;
         writer.persist(&output.path)?;
         let (genesis, header) = (self.genesis.clone(), self.header.clone());
-        let inspect = async move |directory: &DataDirectory| {
-            check_backup_holds_header(directory, &genesis, &header).await
-        };
-        Ok(self.copies.inspect_copy(&output, inspect).await?.map(|_| output))
+        let result =
+            self.copies.check_header(&output, self.objects.clone(), genesis, header).await?;
+        Ok(result.map(|()| output))
     }
 }

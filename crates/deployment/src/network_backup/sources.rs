@@ -3,12 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io, thread};
 
 use buttonwood_archiver::{ArchiveError, ArchiveReader, ChunkSink};
-use buttonwood_protocol::{GroupId, NetworkId, NodeId};
+use buttonwood_chain::check_backup_holds_header;
+use buttonwood_protocol::{ChainGenesis, Checkpoint, EpochHeader, GroupId, NetworkId, NodeId};
 use buttonwood_replication::export_directory;
-use buttonwood_runtime::Host;
+use buttonwood_runtime::{Host, ObjectStore};
 use buttonwood_storage::{ColdSegment, DataDirectory, DirectoryIdentity};
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
@@ -17,9 +19,13 @@ use super::NetworkBackup;
 use super::manifest::get_group_path;
 use super::trial_thread::run_trial_step;
 use crate::Deployment;
-use crate::backup::{BackupError, BackupWriter, read_backup_group, unpack_backup};
+use crate::backup::{
+    BackupError, BackupWriter, ObjectDirectory, TrialObjects, read_backup_group,
+    unpack_backup_with_objects,
+};
 use crate::error::IoContext;
 use crate::layout::{DATA_DIRECTORY, list_names};
+use crate::membership_files::LEARNED_FILE;
 
 const ARCHIVE_SOURCE: &str = "the log archive";
 const IDENTITY_FILE: &str = "identity";
@@ -32,6 +38,38 @@ pub struct RecoverySources {
     pub backups: Vec<PathBuf>,
     /// Data directories of stopped hosts or replicas.
     pub disks: Vec<PathBuf>,
+}
+
+impl RecoverySources {
+    /// Returns where each backup would have the objects of `group`.
+    pub(super) fn list_object_directories(
+        &self,
+        group: GroupId,
+    ) -> Result<Vec<ObjectDirectory>, BackupError> {
+        let open_objects = |path: &PathBuf| match is_directory(path)? {
+            true => Ok(ObjectDirectory::new(&get_group_path(path, group), group)),
+            false => Ok(ObjectDirectory::new(path, group)),
+        };
+        self.backups.iter().map(open_objects).collect()
+    }
+
+    /// Returns the state directory of a replica of `group` on one of the disks, which has the addresses
+    /// that the replica has learned.
+    pub fn find_state_directory(&self, group: GroupId) -> Option<PathBuf> {
+        let directories = self.disks.iter().flat_map(|it| find_data_directories(it)).flatten();
+        let directories = directories.filter(|(node, _)| node.get_group() == Some(group));
+        let parents = directories.map(|(_, directory)| directory.join(".."));
+        parents
+            .max_by_key(|it| fs::metadata(it.join(LEARNED_FILE)).and_then(|it| it.modified()).ok())
+    }
+}
+
+/// The newest checkpoint that a source is known to have had, whether or not it still yields it.
+#[derive(Clone)]
+pub struct RecordedCut {
+    pub sequence: u64,
+    pub time_ms: u64,
+    pub source: String,
 }
 
 #[derive(Clone)]
@@ -57,6 +95,7 @@ pub(super) struct CopySet {
     read_base_counts: BTreeMap<GroupId, usize>,
     /// What could not be used, and why.
     pub problems: Vec<String>,
+    pub recorded_cut: Option<RecordedCut>,
 }
 
 pub(super) fn get_concurrency() -> usize {
@@ -83,12 +122,30 @@ fn convert_archive_error(error: ArchiveError) -> BackupError {
     }
 }
 
+/// Unlike [`Path::is_dir`], it fails if the file system does not tell.
+fn is_directory(path: &Path) -> Result<bool, BackupError> {
+    let metadata = ignore_absence(fs::metadata(path)).with_path("read", path)?;
+    Ok(metadata.is_some_and(|metadata| metadata.is_dir()))
+}
+
+fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
     fs::create_dir_all(target)?;
     fs::read_dir(source)?.try_for_each(|entry| {
         let path = entry?.path();
         let copy = target.join(path.file_name().expect("an entry has a name"));
-        if path.is_dir() { copy_directory(&path, &copy) } else { fs::copy(&path, copy).map(drop) }
+        if fs::metadata(&path)?.is_dir() {
+            copy_directory(&path, &copy)
+        } else {
+            fs::copy(&path, copy).map(drop)
+        }
     })
 }
 
@@ -97,17 +154,23 @@ fn find_data_directories(path: &Path) -> Result<Vec<(NodeId, PathBuf)>, BackupEr
     let names = list_names(path).with_path("list", path)?;
     let children = names.iter().map(|name| path.join(name).join(DATA_DIRECTORY));
     let candidates = [path.to_owned(), path.join(DATA_DIRECTORY)].into_iter().chain(children);
-    let directories = Vec::from_iter(candidates.filter_map(|directory| {
-        let identity = fs::read(directory.join(IDENTITY_FILE)).unwrap_or_default();
+    let mut directories = Vec::new();
+    for directory in candidates {
+        if !is_directory(&directory)? {
+            continue;
+        }
+        let identity_path = directory.join(IDENTITY_FILE);
+        let identity =
+            ignore_absence(fs::read(&identity_path)).with_path("read", &identity_path)?;
+        let identity = identity.unwrap_or_default();
         let identity = String::from_utf8_lossy(&identity);
         let name = identity.lines().find_map(|line| line.strip_prefix("node="));
         // A replica restores a damaged identity file, whose directory still has its node's name.
         let parent_name = directory.parent().and_then(|parent| parent.file_name()?.to_str());
-        let parent_name = parent_name.filter(|_| directory.is_dir());
-        let node: NodeId =
-            name.into_iter().chain(parent_name).find_map(|name| name.parse().ok())?;
-        node.get_group().map(|_| (node, directory.clone()))
-    }));
+        let node: Option<NodeId> =
+            name.into_iter().chain(parent_name).find_map(|name| name.parse().ok());
+        directories.extend(node.filter(|it| it.get_group().is_some()).map(|it| (it, directory)));
+    }
     if directories.is_empty() {
         return Err(BackupError::Invalid(format!("{} holds no replica's data", path.display())));
     }
@@ -151,8 +214,14 @@ impl CopySet {
     /// Its files are in a temporary directory under `parent`.
     pub fn create(network: NetworkId, parent: &Path) -> Result<Self, BackupError> {
         let scratch = TempDir::with_prefix_in(".restore-", parent).with_path("write in", parent)?;
-        let (file_count, archive, read_base_counts, problems) = Default::default();
-        Ok(Self { network, scratch, file_count, archive, read_base_counts, problems })
+        let (file_count, archive, read_base_counts, problems, recorded_cut) = Default::default();
+        Ok(Self { network, scratch, file_count, archive, read_base_counts, problems, recorded_cut })
+    }
+
+    fn record_cut(&mut self, sequence: u64, time_ms: u64, source: &str) {
+        if self.recorded_cut.as_ref().is_none_or(|cut| cut.time_ms < time_ms) {
+            self.recorded_cut = Some(RecordedCut { sequence, time_ms, source: source.to_owned() });
+        }
     }
 
     pub fn get_identity(&self, group: GroupId) -> DirectoryIdentity {
@@ -170,14 +239,18 @@ impl CopySet {
     }
 
     /// Fails if `deployment` has no archiver, or its store does not answer.
-    pub async fn open_archive(&mut self, deployment: &Deployment) -> Result<(), BackupError> {
+    pub async fn open_archive(
+        &mut self,
+        deployment: &Deployment,
+        skips_unreadable_objects: bool,
+    ) -> Result<(), BackupError> {
         let node = deployment.load_node(NodeId::Archiver)?;
         let store = node.attach_object_store(Host::real()).get_object_store().cloned();
         let store = store.expect("a validated archiver has an object store");
-        let reader =
-            ArchiveReader::open(store, self.network).await.map_err(convert_archive_error)?;
-        if reader.get_cut().is_none() {
-            self.problems.push("the log archive records no cut".to_owned());
+        let reader = ArchiveReader::open_with(store, self.network, skips_unreadable_objects).await;
+        let reader = reader.map_err(convert_archive_error)?;
+        if let Some(cut) = reader.get_cut() {
+            self.record_cut(cut.sequence, cut.time_ms, ARCHIVE_SOURCE);
         }
         self.archive = Some(reader);
         Ok(())
@@ -192,9 +265,12 @@ impl CopySet {
         let mut copies = Vec::new();
         for path in &sources.backups {
             let source = format!("backup {}", path.display());
-            let files = if path.is_dir() {
-                let groups = NetworkBackup::open(path, Some(self.network))?.manifest.file_hashes;
-                Vec::from_iter(groups.into_keys().map(|group| (group, get_group_path(path, group))))
+            let files = if is_directory(path)? {
+                let manifest = NetworkBackup::open(path, Some(self.network))?.manifest;
+                let Checkpoint { sequence, time_ms, .. } = manifest.cut;
+                self.record_cut(sequence, time_ms, &source);
+                let groups = manifest.file_hashes.into_keys();
+                Vec::from_iter(groups.map(|group| (group, get_group_path(path, group))))
             } else {
                 vec![(read_backup_group(path)?, path.clone())]
             };
@@ -227,6 +303,10 @@ impl CopySet {
             }
         }
         Ok(copies)
+    }
+
+    pub fn has_archived_cut(&self) -> bool {
+        self.archive.as_ref().is_some_and(|archive| archive.get_cut().is_some())
     }
 
     pub fn list_archived_groups(&self) -> Vec<GroupId> {
@@ -279,13 +359,40 @@ impl CopySet {
         copy: &GroupCopy,
         inspect: impl AsyncFnOnce(&DataDirectory) -> Result<T, String> + Send + 'static,
     ) -> Result<Result<(Vec<ColdSegment>, T), String>, BackupError> {
+        self.inspect_copy_with_objects(copy, None, inspect).await
+    }
+
+    /// Returns the cause if `copy` cannot be brought to `header`. A rewind to it may read `objects`.
+    pub async fn check_header(
+        &self,
+        copy: &GroupCopy,
+        objects: TrialObjects,
+        genesis: Arc<ChainGenesis>,
+        header: EpochHeader,
+    ) -> Result<Result<(), String>, BackupError> {
+        let inspect = async move |directory: &DataDirectory| {
+            check_backup_holds_header(directory, &genesis, &header).await
+        };
+        let store = Arc::new(objects.clone());
+        match self.inspect_copy_with_objects(copy, Some(store), inspect).await? {
+            Ok(_) => Ok(Ok(())),
+            Err(cause) => objects.check_store().map(|()| Err(cause)),
+        }
+    }
+
+    async fn inspect_copy_with_objects<T: Send + 'static>(
+        &self,
+        copy: &GroupCopy,
+        store: Option<Arc<dyn ObjectStore>>,
+        inspect: impl AsyncFnOnce(&DataDirectory) -> Result<T, String> + Send + 'static,
+    ) -> Result<Result<(Vec<ColdSegment>, T), String>, BackupError> {
         let (path, identity) = (copy.path.clone(), self.get_identity(copy.group));
-        if !path.exists() {
+        if !path.try_exists().with_path("read", &path)? {
             return Ok(Err(format!("{} is missing", path.display())));
         }
         let parent = self.scratch.path().to_owned();
         let trial = run_trial_step(async move || {
-            let trial = unpack_backup(&path, identity, &parent).await?;
+            let trial = unpack_backup_with_objects(&path, identity, &parent, store).await?;
             let value = inspect(&trial.data_directory).await.map_err(BackupError::Invalid)?;
             Ok((trial.cold_segments.clone(), value))
         });

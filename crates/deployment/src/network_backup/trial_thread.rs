@@ -7,9 +7,10 @@ use std::cell::RefCell;
 use std::sync::Once;
 use std::{panic, thread};
 
+use buttonwood_runtime::IoFailureWatch;
 use tokio::sync::oneshot;
 
-use crate::backup::BackupError;
+use crate::backup::{BackupError, check_io_failures};
 use crate::error::IoContext;
 
 thread_local! {
@@ -28,7 +29,7 @@ fn install_panic_hook() {
 }
 
 /// Runs `task` on a thread and a runtime of its own. After a panic, all that `task` owns is leaked, so it
-/// must share no lock with the caller.
+/// must share no lock with the caller. After a failed file access, it neither succeeds nor reports damage.
 pub(super) async fn run_trial_step<T: Send + 'static>(
     task: impl AsyncFnOnce() -> Result<T, BackupError> + Send + 'static,
 ) -> Result<T, BackupError> {
@@ -44,11 +45,13 @@ pub(super) async fn run_trial_step<T: Send + 'static>(
         drop(runtime);
         _ = result_sender.send(result);
     };
+    let watch = IoFailureWatch::start();
     thread::Builder::new().spawn(run).with_action("start a thread")?;
-    tokio::select! {
+    let result = tokio::select! {
         Ok(result) = result_receiver => result,
         Ok(cause) = panic_receiver => {
             Err(BackupError::Invalid(format!("its data is impossible; the trial restore {cause}")))
         }
-    }
+    };
+    check_io_failures(&watch, result)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{GroupId, Hash, NetworkId, NodeId};
 use buttonwood_replication::{BackupChunk, BackupStream, ImportedBackup, import_backup};
-use buttonwood_runtime::{FormatVersion, Host};
+use buttonwood_runtime::{FormatVersion, Host, IoFailureWatch, ObjectStore};
 use buttonwood_storage::{ColdSegment, DataDirectory, DirectoryIdentity};
 use buttonwood_transport::Endpoint;
 use tempfile::{NamedTempFile, TempDir};
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::frames::{FrameReader, FrameWriter};
 use super::part_files::{BackupBase, PartChunks, PartWriter};
-use super::{BackupError, ObjectDirectory};
+use super::{BackupError, ObjectDirectory, check_io_failures};
 use crate::error::IoContext;
 use crate::files::get_parent;
 
@@ -164,13 +164,21 @@ pub struct UnpackedBackup {
     pub objects: ObjectDirectory,
 }
 
+fn read_header(path: &Path) -> Result<(FrameReader, Header), BackupError> {
+    let watch = IoFailureWatch::start();
+    let result = FrameReader::open(path).and_then(|mut reader| {
+        let header = reader.read_frame().map_err(BackupError::Invalid)?;
+        Ok((reader, header))
+    });
+    check_io_failures(&watch, result)
+}
+
 /// Reads the header, which must be of the group of `identity`. Returns the replica that it names.
 fn open_backup(
     path: &Path,
     identity: DirectoryIdentity,
 ) -> Result<(FrameReader, NodeId), BackupError> {
-    let mut reader = FrameReader::open(path)?;
-    let header: Header = reader.read_frame().map_err(BackupError::Invalid)?;
+    let (reader, header) = read_header(path)?;
     let DirectoryIdentity { network, node } = identity;
     let describe_origin = |version, network, node| {
         let group = describe_group(node);
@@ -189,7 +197,7 @@ fn open_backup(
 
 /// Reads only the file's header.
 pub fn read_backup_group(path: &Path) -> Result<GroupId, BackupError> {
-    let header: Header = FrameReader::open(path)?.read_frame().map_err(BackupError::Invalid)?;
+    let (_, header) = read_header(path)?;
     header.node.get_group().ok_or(BackupError::NotReplica(header.node))
 }
 
@@ -226,6 +234,26 @@ pub async fn unpack_backup(
     identity: DirectoryIdentity,
     parent: &Path,
 ) -> Result<UnpackedBackup, BackupError> {
+    unpack_backup_with_objects(path, identity, parent, None).await
+}
+
+/// As [`unpack_backup`]. The directory reads its history from `store`, or else from the backup's objects.
+pub async fn unpack_backup_with_objects(
+    path: &Path,
+    identity: DirectoryIdentity,
+    parent: &Path,
+    store: Option<Arc<dyn ObjectStore>>,
+) -> Result<UnpackedBackup, BackupError> {
+    let watch = IoFailureWatch::start();
+    check_io_failures(&watch, import_file(path, identity, parent, store).await)
+}
+
+async fn import_file(
+    path: &Path,
+    identity: DirectoryIdentity,
+    parent: &Path,
+    store: Option<Arc<dyn ObjectStore>>,
+) -> Result<UnpackedBackup, BackupError> {
     let mut reader = ChunkReader::open(path, identity)?;
     let node = reader.node;
     let temporary_directory =
@@ -233,7 +261,7 @@ pub async fn unpack_backup(
 
     let objects =
         ObjectDirectory::new(path, node.get_group().ok_or(BackupError::NotReplica(node))?);
-    let host = Host::real().with_object_store(Some(Arc::new(objects.clone())));
+    let host = Host::real().with_object_store(store.or_else(|| Some(Arc::new(objects.clone()))));
     let opened = DataDirectory::open(&host, temporary_directory.path(), identity);
     let data_directory = opened.map_err(io::Error::other).with_path("write in", parent)?;
     let imported = import_backup(&data_directory, || reader.read_chunk()).await;

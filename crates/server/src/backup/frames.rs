@@ -10,6 +10,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::{Hash, decode, encode};
 use buttonwood_replication::MAX_BACKUP_CHUNK_BYTES;
+use buttonwood_runtime::record_io_failure;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
@@ -69,7 +70,8 @@ pub(super) struct FrameReader {
 
 impl FrameReader {
     pub fn open(path: &Path) -> Result<Self, BackupError> {
-        let file = BufReader::new(File::open(path).with_path("open", path)?);
+        let file = File::open(path).inspect_err(record_io_failure).with_path("open", path)?;
+        let file = BufReader::new(file);
         let mut reader = Self { file, hash: Hash::default(), offset: 0 };
         if reader.read_bytes(BACKUP_MAGIC.len()).ok().is_none_or(|magic| magic != BACKUP_MAGIC) {
             return Err(BackupError::Invalid(format!("{} is not a backup file", path.display())));
@@ -79,7 +81,8 @@ impl FrameReader {
 
     fn read_bytes(&mut self, length: usize) -> Result<Vec<u8>, String> {
         let mut bytes = vec![0; length];
-        self.file.read_exact(&mut bytes).map_err(|error| match error.kind() {
+        let result = self.file.read_exact(&mut bytes).inspect_err(record_io_failure);
+        result.map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => format!("it is truncated after byte {}", self.offset),
             _ => error.to_string(),
         })?;

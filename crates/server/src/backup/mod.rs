@@ -5,18 +5,21 @@ mod frames;
 mod objects;
 mod part_files;
 mod replica;
+mod trial_objects;
 mod writer;
 
 use buttonwood_protocol::NodeId;
+use buttonwood_runtime::IoFailureWatch;
 
 pub use self::file::{
     BackupSummary, CopyProgress, ReplicaCopy, copy_replica, read_backup_base, read_backup_group,
-    run_isolated, unpack_backup,
+    run_isolated, unpack_backup, unpack_backup_with_objects,
 };
 pub use self::frames::BACKUP_MAGIC;
 pub use self::objects::ObjectDirectory;
 pub use self::part_files::BackupBase;
 pub use self::replica::{has_files, remove_restore_marker};
+pub use self::trial_objects::TrialObjects;
 pub use self::writer::BackupWriter;
 use crate::DeploymentError;
 
@@ -40,4 +43,20 @@ pub enum BackupError {
     ObjectStore(#[from] buttonwood_storage::ColdError),
     #[error(transparent)]
     Local(#[from] DeploymentError),
+}
+
+/// Returns `result`, unless a file access has failed since `watch` started. That can make intact data
+/// seem damaged, or seem to end early.
+pub fn check_io_failures<T>(
+    watch: &IoFailureWatch,
+    result: Result<T, BackupError>,
+) -> Result<T, BackupError> {
+    let Some(cause) = watch.find_failure() else { return result };
+    let detail = match result {
+        Ok(_) => String::new(),
+        Err(BackupError::Invalid(detail)) => format!(" ({detail})"),
+        Err(error) => return Err(error),
+    };
+    let action = format!("read a backup, or write its restored copy{detail}");
+    Err(DeploymentError::Io { action, cause }.into())
 }

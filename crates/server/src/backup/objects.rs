@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use buttonwood_protocol::{GroupId, NodeId};
 use buttonwood_replication::ObjectClient;
-use buttonwood_runtime::{Backoff, BoxFuture, Host, ObjectStore};
+use buttonwood_runtime::{Backoff, BoxFuture, Host, ObjectStore, record_io_failure};
 use buttonwood_storage::{ColdError, ColdSegment, ColdTier};
 use buttonwood_transport::Endpoint;
 use bytes::Bytes;
@@ -108,17 +108,22 @@ impl ObjectDirectory {
         segments: &[ColdSegment],
         sources: &[Self],
     ) -> Result<bool, BackupError> {
-        for source in sources.iter().filter(|source| source.0.exists()) {
+        for source in sources {
+            if !source.0.try_exists().with_path("read", &source.0)? {
+                continue;
+            }
             create_directory(&self.0)?;
             let link_object = |segment| async move {
                 let path = self.get_path(segment);
-                if !path.exists()
-                    && let Ok(bytes) = source.read_object(segment).await
-                    && fs::hard_link(source.get_path(segment), &path).is_err()
-                {
-                    replace_file(&path, &bytes, SECRET_MODE)?;
+                if path.try_exists().with_path("read", &path)? {
+                    return Ok(());
                 }
-                Ok(())
+                match source.read_object(segment).await {
+                    Ok(_) if fs::hard_link(source.get_path(segment), &path).is_ok() => Ok(()),
+                    Ok(bytes) => Ok(replace_file(&path, &bytes, SECRET_MODE)?),
+                    Err(BackupError::Invalid(_)) => Ok(()),
+                    Err(error) => Err(error),
+                }
             };
             process_segments(segments, link_object).await?;
             self.sync_directories()?;
@@ -221,7 +226,8 @@ impl ObjectStore for ObjectDirectory {
     fn read_range(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let result = File::open(self.0.join(name))
-            .and_then(|file| file.read_exact_at(&mut bytes, range.start));
+            .and_then(|file| file.read_exact_at(&mut bytes, range.start))
+            .inspect_err(record_io_failure);
         Box::pin(std::future::ready(result.map(|()| bytes.into())))
     }
 }

@@ -6,11 +6,12 @@ use std::path::Path;
 use buttonwood_archiver::ChunkSink;
 use buttonwood_protocol::Hash;
 use buttonwood_replication::{BackupChunk, BackupEditor};
+use buttonwood_runtime::IoFailureWatch;
 use buttonwood_storage::DirectoryIdentity;
 
-use super::BackupError;
 use super::file::{ChunkReader, Header};
 use super::frames::FrameWriter;
+use super::{BackupError, check_io_failures};
 use crate::error::IoContext;
 use crate::files::get_parent;
 
@@ -36,7 +37,9 @@ impl BackupWriter {
     ) -> Result<(), BackupError> {
         let mut reader = ChunkReader::open(source, identity)?;
         loop {
-            let chunk = reader.read_chunk().map_err(BackupError::Invalid)?;
+            let watch = IoFailureWatch::start();
+            let chunk =
+                check_io_failures(&watch, reader.read_chunk().map_err(BackupError::Invalid))?;
             let is_last = chunk.get_last_index().is_some();
             if let Some(chunk) = editor.filter_chunk(chunk).map_err(BackupError::Invalid)? {
                 self.write_chunk(chunk).with_path("write a copy of", source)?;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use buttonwood_protocol::decode;
-use buttonwood_runtime::FileSystem;
+use buttonwood_runtime::{FileSystem, record_io_failure};
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
@@ -42,6 +42,7 @@ pub(super) struct LsmTables {
 pub(super) fn convert_error(path: &Path, error: lsm_tree::Error) -> StorageError {
     match error {
         lsm_tree::Error::Io(cause) => {
+            record_io_failure(&cause);
             StorageError::Io { operation: "access the tables in", path: path.to_owned(), cause }
                 .classify_read_failure()
         }
@@ -107,7 +108,9 @@ impl LsmTables {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             result => result.with_path("sync", path)?,
         }
-        move_foreign_entries(path).with_path("move a foreign file in", path)?;
+        move_foreign_entries(path)
+            .inspect_err(record_io_failure)
+            .with_path("move a foreign file in", path)?;
         verify_version_file(file_system, path)?;
         let sequence = SequenceNumberCounter::default();
         // Partitioned, unpinned filters and indexes live in the bounded block cache.
