@@ -323,6 +323,9 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H121: a replica panics if its files are removed while it starts](bugs/H121-removed-replica-panics.md)
 - [H133: a surviving disk holds no complete cut](bugs/H133-surviving-disk-lacks-cut.md)
 - [H134 and H141: two tests with little margin](bugs/H134-H141-tests-with-little-margin.md)
+- [H200: a chain that was rebuilt from exports panicked at every sequencer](bugs/H200-rebuilt-chain-panics.md)
+- [H213: `rebuild` could not reach an aggregator that had moved](bugs/H213-rebuild-ignores-learned-addresses.md)
+- [H214: `rebuild` called an object missing that the store had](bugs/H214-rebuild-ignores-object-store.md)
 - [A move discarded the end of a replica's log](bugs/L1-move-discards-log-tail.md)
 - [A payout paid other amounts than its file said](bugs/L2-payout-misreads.md)
 - [The aggregator counted empty disks as intact](bugs/L3-empty-disks-count-as-intact.md)
@@ -357,6 +360,8 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [A payout ignores an unknown currency under an unknown header](bugs/L32-payout-ignores-unknown-currency.md)
 - [An original disk could not undo a second restore](bugs/L34-undo-after-second-restore.md)
 - [L36: a backup took a chain from one lagging replica, and exited 0](bugs/L36-backup-from-lagging-minority.md)
+- [L203: one 503 from the store gave an older cut](bugs/L203-unavailable-object-counts-as-damage.md)
+- [L207: a full output disk gave an older cut](bugs/L207-full-disk-counts-as-damage.md)
 - [A chain whose replicas were restored in turn halts one epoch short](bugs/R3-replicas-restored-in-turn.md)
 - [R4 to R7: checks that were loosened, or could not see a failure](bugs/R4-R7-loosened-checks.md)
 - [A lost object was found only by chance](bugs/R9-lost-objects.md)
