@@ -1,6 +1,7 @@
 //! A whole network in memory, which yields real witnesses, certificates and claim proofs for tests
 //! and benchmarks.
 
+mod ledger_state;
 mod wallets;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 use buttonwood_merkle::log::{MerkleLog, compute_root};
 use buttonwood_merkle::map::NoSource;
 
+pub use self::ledger_state::MemoryLedgerState;
 pub use self::wallets::{Scheme, TestWallet};
 use crate::*;
 

@@ -1,8 +1,8 @@
 //! Protocol version 2: activation, references, records and guards.
 
-use std::collections::BTreeMap;
-
-use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal, derive_key};
+use buttonwood_protocol::testing::{
+    MemoryLedgerState, TOKEN, TestNetwork, build_withdrawal, derive_key,
+};
 use buttonwood_protocol::*;
 
 fn build_network(version: ProtocolVersion) -> TestNetwork {
@@ -123,36 +123,6 @@ fn an_upgraded_genesis_upgrades_admitted_chains_with_replicas() {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-struct TestState {
-    balances: BTreeMap<(Address, TokenId), Amount>,
-    records: BTreeMap<(Address, RecordKey), WalletRecord>,
-}
-
-impl LedgerState for TestState {
-    fn get_balance(&mut self, wallet: Address, token: TokenId) -> Amount {
-        self.balances.get(&(wallet, token)).copied().unwrap_or_default()
-    }
-
-    fn set_balance(&mut self, wallet: Address, token: TokenId, amount: Amount) {
-        self.balances.insert((wallet, token), amount);
-    }
-
-    fn get_supply(&mut self, _: u32) -> Option<TokenSupply> {
-        None
-    }
-
-    fn set_supply(&mut self, _: u32, _: TokenSupply) {}
-
-    fn get_record(&mut self, wallet: Address, key: RecordKey) -> Option<WalletRecord> {
-        self.records.get(&(wallet, key)).cloned()
-    }
-
-    fn set_record(&mut self, wallet: Address, key: RecordKey, record: WalletRecord) {
-        self.records.insert((wallet, key), record);
-    }
-}
-
 /// Each change is a key, the expected run id and the new one.
 fn build_record_operation(changes: &[(u8, Option<u8>, u8)]) -> Operation {
     let build_record = |id| WalletRecord { run_id: RecordRunId([id; 16]), value: vec![id] };
@@ -176,7 +146,7 @@ fn build_guarded_transfer(key: u8, run_id: u8) -> Operation {
 fn records_change_all_or_none_and_guards_compare_the_senders_run_id() {
     let [payer, payee, unfunded] = [1, 2, 3].map(|byte| Address([byte; 20]));
     let mut ledger =
-        Ledger { chain: ChainId(0), token_authority: payer, state: TestState::default() };
+        Ledger { chain: ChainId(0), token_authority: payer, state: MemoryLedgerState::default() };
     ledger.state.set_balance(payer, TOKEN, Amount(10));
     let mut apply = |sender, operation: Operation| {
         let before = ledger.state.clone();
@@ -200,8 +170,11 @@ fn records_change_all_or_none_and_guards_compare_the_senders_run_id() {
 fn only_the_authority_sets_wallet_states_and_they_refuse_payments() {
     use LedgerError::{NotTokenAuthority, WalletBlocked, WalletNotOpen};
     let [authority, payer, payee] = [1, 2, 3].map(|byte| Address([byte; 20]));
-    let mut ledger =
-        Ledger { chain: ChainId(0), token_authority: authority, state: TestState::default() };
+    let mut ledger = Ledger {
+        chain: ChainId(0),
+        token_authority: authority,
+        state: MemoryLedgerState::default(),
+    };
     ledger.state.set_balance(payer, TOKEN, Amount(10));
     let set_state = |wallet, state| Action::SetWallet { wallet, state };
     let transfer = Action::new_transfer(payee, TOKEN, Amount(1), None);

@@ -1,18 +1,17 @@
 //! The units of work that pass from the intake to the draft, and their replies.
 
-use std::collections::BTreeMap;
-
 use buttonwood_delivery::{BUNDLE_CREDIT_OVERHEAD, DeliveryOutcome, PostponedExits};
 use buttonwood_messages::chain::ClientId;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, Address, ChainId, ClaimBundle, FinalState, Height, OperationHashes, SignedOperation,
-    TransferId, VerifiedClaims,
+    ChainId, ClaimBundle, FinalState, Height, OperationHashes, SignedOperation, TransferId,
+    VerifiedClaims,
 };
 use buttonwood_storage::{IdMatch, UnflushedId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::undecided_operations::UndecidedOperations;
 use crate::state::tables::{ItemLocation, OperationKey};
 
 /// Dropping a job, or its reply, leaves a client with a retriable error.
@@ -57,13 +56,10 @@ pub struct OperationDecisions {
     pub executed_signature_cost: usize,
     /// The caller has confirmed that no epoch up to this height has any of the job's transfer ids.
     pub searched_height: Height,
-    /// The operations that the id index may have above that height, and the later ones that affect
-    /// their senders or would be refused without them.
-    /// Each has the index of its retriable error in `results`.
+    /// The first operation that the id index may have above that height, and every later one that is not
+    /// a known repeat. Each has the index of its retriable error in `results`.
     pub deferred_operations: Vec<(usize, VerifiedOperation)>,
-    /// The wallets of the operations that a retry may yet execute, each with its retriable error. No later
-    /// operation on one of them is decided.
-    pub undecided_wallets: BTreeMap<Address, ErrorCode>,
+    pub undecided_operations: UndecidedOperations,
     /// Set by a caller that could not confirm the registry. Each new operation gets this retriable error.
     pub registry_error: Option<ApiError>,
     /// Set by the caller. A refusal also covers the later signings of its transfer id up to this time.
@@ -127,20 +123,6 @@ impl VerifiedOperation {
     pub fn get_key(&self) -> OperationKey {
         (self.hashes.sender, self.signed.operation.transfer_id)
     }
-
-    /// Returns the wallets whose balance or authority on this chain it can change. The two may be equal.
-    pub fn get_wallets(&self) -> [Address; 2] {
-        match self.signed.operation.action {
-            Action::Transfer { recipient, .. }
-            | Action::TransferWithReference { recipient, .. }
-            | Action::Issue { recipient, .. } => [self.hashes.sender, recipient],
-            Action::SetTokenAuthority { authority } => [self.hashes.sender, authority],
-            Action::SetWallet { wallet, .. } => [self.hashes.sender, wallet],
-            Action::Withdraw { .. }
-            | Action::SetRecords { .. }
-            | Action::RequireOpenWallets { .. } => [self.hashes.sender; 2],
-        }
-    }
 }
 
 impl ClaimJob<VerifiedClaims> {
@@ -155,20 +137,8 @@ impl ClaimJob<VerifiedClaims> {
 
 impl OperationDecisions {
     pub fn mark_undecided(&mut self, verified: &VerifiedOperation, error: &ApiError) {
-        self.undecided_wallets.extend(verified.get_wallets().map(|wallet| (wallet, error.code)));
-    }
-
-    /// Fails retriably if deciding `verified` now could overtake an earlier operation of the call.
-    pub fn check_order(&self, verified: &VerifiedOperation) -> Result<(), ApiError> {
-        for wallet in verified.get_wallets() {
-            if let Some(&code) = self.undecided_wallets.get(&wallet) {
-                let message = format!(
-                    "an earlier operation on wallet {wallet} got this error; send both again in order"
-                );
-                return Err(ApiError::new(code, message));
-            }
-        }
-        self.registry_error.clone().map_or(Ok(()), Err)
+        let (sender, action) = (verified.hashes.sender, &verified.signed.operation.action);
+        self.undecided_operations.add_operation(sender, action, error.code);
     }
 
     pub fn find_retriable_error(&self) -> Option<&ApiError> {
@@ -176,12 +146,6 @@ impl OperationDecisions {
             .iter()
             .filter_map(|result| result.as_ref().err())
             .find(|error| error.is_retriable())
-    }
-
-    /// Returns whether `verified` would change the balance from which a deferred operation pays.
-    pub fn affects_deferred_sender(&self, verified: &VerifiedOperation) -> bool {
-        let wallets = verified.get_wallets();
-        self.deferred_operations.iter().any(|(_, it)| wallets.contains(&it.hashes.sender))
     }
 
     /// Returns the provisional result of `verified`, which the caller adds to `results` next.

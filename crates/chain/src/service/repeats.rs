@@ -1,5 +1,6 @@
 //! Decides about the submitted operations whose fingerprints are in the id index: a repeat gets its
-//! location, and a new operation goes to the sequencer again. Only this call waits for the archive.
+//! location, and a new operation goes to the sequencer again, in order with the call's later operations.
+//! Only this call waits for the archive.
 
 use buttonwood_messages::ApiError;
 use tokio::time::Instant;
@@ -64,13 +65,13 @@ impl Call<'_> {
         job.decisions.searched_height = searched_height;
         job.decisions.refuse_until_ms = decisions.refuse_until_ms;
         job.decisions.registry_error = decisions.registry_error.clone();
-        job.decisions.undecided_wallets = decisions.undecided_wallets.clone();
+        job.decisions.undecided_operations = decisions.undecided_operations.clone();
         self.sequencer.submit_job(self.client, Job::Operations(job))?;
         let later = reply.await.map_err(report_dropped_job)??;
         decisions.required_height = decisions.required_height.max(later.required_height);
         decisions.executed_count += later.executed_count;
         decisions.executed_signature_cost += later.executed_signature_cost;
-        decisions.undecided_wallets = later.undecided_wallets;
+        decisions.undecided_operations = later.undecided_operations;
         for (index, result) in new_indexes.iter().zip(later.results) {
             decisions.results[*index] = result;
         }

@@ -1,5 +1,7 @@
 //! Transfer ids that share a fingerprint in the id index stay different transfers.
 
+mod batch_order;
+
 use std::collections::BTreeSet;
 
 use buttonwood_messages::ErrorCode;

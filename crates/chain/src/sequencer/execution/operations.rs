@@ -46,7 +46,7 @@ impl Execution<'_> {
                     {
                         Err(job.decisions.defer_operation(verified))
                     }
-                    (None, _) if job.decisions.affects_deferred_sender(&verified) => {
+                    (None, _) if !job.decisions.deferred_operations.is_empty() => {
                         Err(job.decisions.defer_operation(verified))
                     }
                     (None, _) => self.add_operation(job.client, verified, &mut job.decisions),
@@ -104,7 +104,9 @@ impl Execution<'_> {
         let time_ms = self.executor.draft.content.timestamp_ms.max(time.confirmed_ms);
         let max_refused_ms = operation.valid_until_ms.saturating_add(MAX_REFUSAL_EXTENSION_MS);
         let refused_ms = decisions.refuse_until_ms.clamp(operation.valid_until_ms, max_refused_ms);
-        let result = (operation.check_expiry(time_ms).map_err(ApiError::from))
+        let result = (decisions.undecided_operations)
+            .check_order(verified.hashes.sender, &operation.action)
+            .and_then(|()| operation.check_expiry(time_ms).map_err(ApiError::from))
             .and_then(|()| self.executor.refusals.check_signing(&key, operation.valid_until_ms))
             .and_then(|()| {
                 // The next certificate brings a later time.
@@ -114,7 +116,7 @@ impl Execution<'_> {
             .and_then(|()| {
                 self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)
             })
-            .and_then(|()| decisions.check_order(&verified));
+            .and_then(|()| decisions.registry_error.clone().map_or(Ok(()), Err));
         let is_checked = result.is_ok();
         let error = match result.and_then(|()| self.execute_operation(client, &verified)) {
             Ok(()) => {
@@ -124,10 +126,6 @@ impl Execution<'_> {
                 return Ok(self.executor.draft.push_operation(verified));
             }
             Err(error) if error.is_retriable() => error,
-            // A deferred operation before it may yet fund it, or create its token.
-            Err(_) if is_checked && !decisions.deferred_operations.is_empty() => {
-                return Err(decisions.defer_operation(verified));
-            }
             Err(error) if is_checked => {
                 self.record_refusal(client, &verified, (refused_ms, time_ms), error)
             }
