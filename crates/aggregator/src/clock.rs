@@ -1,5 +1,6 @@
 //! Checkpoint time. It follows monotonic time, slews toward the median of the replicas' wall clocks,
-//! and steps forward to them after an outage. It never decreases, and one wall clock never moves it.
+//! and steps forward to them after an outage. It never decreases, and the two clocks of one replica, the
+//! leader's included, never take it more than a few seconds from the others'.
 
 use std::time::Duration;
 
@@ -11,6 +12,12 @@ use tokio::time::Instant;
 const SLEW_DIVISOR: u32 = 100;
 /// Two times that differ by at most this agree.
 pub const AGREEMENT_MS: u64 = 1_000;
+/// A peer's sample bounds the time for this long. A jump of the leader's monotonic clock can add as much
+/// to the estimate, because it looks like a pause until the peer is sampled again.
+pub const MAX_BOUNDING_SAMPLE_AGE: Duration = Duration::from_secs(2);
+/// The bounds keep the time closer than this to the peers' clocks. So a greater distance is not the effect
+/// of the leader's clocks, and a bound would stop or step the time because of wrong wall clocks.
+const MAX_BOUNDED_DISTANCE_MS: u64 = 5_000;
 /// The most that clocks step after one outage, unless all three agree.
 const MAX_TWO_CLOCK_STEP_MS: u64 = 3_600_000;
 /// A longer time without a checkpoint is an outage. A mere failover steps by at most this.
@@ -22,6 +29,14 @@ const MAX_OPERATOR_ERROR_MS: u64 = 300_000;
 
 /// The current wall clock of each replica, if it is known, in milliseconds since 1970.
 pub type WallClocks = [Option<u64>; REPLICA_COUNT as usize];
+
+/// What a replica knows about the clocks at one moment.
+#[derive(Clone, Copy)]
+pub struct ClockReadings {
+    pub wall_clocks: WallClocks,
+    /// The wall clock of each other replica that has a sample within [`MAX_BOUNDING_SAMPLE_AGE`].
+    pub recent_peer_clocks: [Option<u64>; REPLICA_COUNT as usize - 1],
+}
 
 /// Returns whether the wall clock has jumped since `earlier`. Either direction may hide a suspension.
 pub fn has_clock_jumped(earlier: LocalTime, now: LocalTime) -> bool {
@@ -99,29 +114,46 @@ impl CheckpointClock {
         self.has_caught_up
     }
 
-    /// Returns the time at `now`, in milliseconds since 1970.
-    pub fn advance_time(&mut self, now: Instant, wall_clocks: WallClocks) -> u64 {
+    /// Returns the time at `now`, in milliseconds since 1970. It stands still while no peer has a recent
+    /// sample, and makes up for that afterwards.
+    pub fn advance_time(&mut self, now: Instant, readings: ClockReadings) -> u64 {
+        let ClockReadings { wall_clocks, mut recent_peer_clocks } = readings;
+        recent_peer_clocks.sort_unstable();
+        let [earlier_peer_ms, Some(later_peer_ms)] = recent_peer_clocks else {
+            return self.get_time_ms();
+        };
+        let max_time = match self.get_time_ms().saturating_sub(later_peer_ms) {
+            ..=MAX_BOUNDED_DISTANCE_MS => {
+                Duration::from_millis(later_peer_ms.saturating_add(AGREEMENT_MS)).max(self.time)
+            }
+            _ => Duration::MAX,
+        };
         let elapsed = now.saturating_duration_since(self.updated_at);
         let unslewed = self.time + elapsed;
         let max_slew = elapsed / SLEW_DIVISOR;
         let median = compute_median(wall_clocks, unslewed);
-        self.time = median.clamp(unslewed - max_slew, unslewed + max_slew);
+        self.time = median.clamp(unslewed - max_slew, unslewed + max_slew).min(max_time);
         self.updated_at += elapsed;
         if !self.has_caught_up {
-            self.step_to_agreeing_clocks(wall_clocks);
+            self.step_to_agreeing_clocks(wall_clocks, max_time);
+        }
+        // Both peers are ahead, as when the leader's monotonic clock is slow.
+        let lag_ms = earlier_peer_ms.unwrap_or(0).saturating_sub(self.get_time_ms());
+        if (AGREEMENT_MS..=MAX_BOUNDED_DISTANCE_MS).contains(&lag_ms) {
+            self.time += Duration::from_millis(lag_ms - AGREEMENT_MS);
         }
         self.get_time_ms()
     }
 
     /// The leader's wall clock has jumped, as after a suspension, so its time needs a new confirmation, which
-    /// allows no step. The earlier of two `wall_clocks` suffices only if it agrees with the time.
-    pub fn record_jump(&mut self, now: Instant, mut wall_clocks: WallClocks) {
-        let time_ms = self.advance_time(now, wall_clocks);
+    /// allows no step. The earlier of two wall clocks suffices only if it agrees with the time.
+    pub fn record_jump(&mut self, now: Instant, readings: ClockReadings) {
+        let (time_ms, mut wall_clocks) = (self.advance_time(now, readings), readings.wall_clocks);
         wall_clocks.sort_unstable();
         self.has_caught_up &= matches!(wall_clocks, [None, Some(first_ms), _] if first_ms.abs_diff(time_ms) <= AGREEMENT_MS);
     }
 
-    fn step_to_agreeing_clocks(&mut self, wall_clocks: WallClocks) {
+    fn step_to_agreeing_clocks(&mut self, wall_clocks: WallClocks, max_time: Duration) {
         let mut known_ms = Vec::from_iter(wall_clocks.into_iter().flatten());
         known_ms.sort_unstable();
         let [.., second_latest_ms, latest_ms] = known_ms[..] else { return };
@@ -138,8 +170,9 @@ impl CheckpointClock {
             }
             (false, false) => 0,
         };
-        self.time += Duration::from_millis(step_ms);
-        self.step_budget_ms = self.step_budget_ms.saturating_sub(step_ms);
+        let step = Duration::from_millis(step_ms).min(max_time - self.time);
+        self.time += step;
+        self.step_budget_ms = self.step_budget_ms.saturating_sub(step.as_millis() as u64);
         // The clock has caught up once two wall clocks are not ahead of it.
         if known_ms[1] <= self.get_time_ms() + AGREEMENT_MS {
             self.mark_caught_up();
@@ -151,8 +184,14 @@ impl CheckpointClock {
     }
 
     /// Steps to the wall clock that is nearest to the operator's `time_ms`, or says why not.
-    pub fn set_time(&mut self, time_ms: u64, wall_clocks: WallClocks) -> Result<(), String> {
-        let known_ms = wall_clocks.into_iter().flatten();
+    pub fn set_time(
+        &mut self,
+        now: Instant,
+        time_ms: u64,
+        readings: ClockReadings,
+    ) -> Result<(), String> {
+        self.advance_time(now, readings);
+        let known_ms = readings.wall_clocks.into_iter().flatten();
         let nearest_ms = known_ms.min_by_key(|clock_ms| clock_ms.abs_diff(time_ms)).unwrap_or(0);
         let error_ms = nearest_ms.abs_diff(time_ms);
         if error_ms > MAX_OPERATOR_ERROR_MS {
@@ -170,7 +209,7 @@ impl CheckpointClock {
                  by 1%"
             ));
         }
-        self.time = self.time.max(Duration::from_millis(nearest_ms));
+        (self.time, self.updated_at) = (self.time.max(Duration::from_millis(nearest_ms)), now);
         self.mark_caught_up();
         Ok(())
     }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::{AGREEMENT_MS, WallClocks, has_clock_jumped};
+use crate::clock::{AGREEMENT_MS, ClockReadings, MAX_BOUNDING_SAMPLE_AGE, has_clock_jumped};
 
 /// A replica that dies this soon after a jump of another clock leaves no sample that outvotes it.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -80,11 +80,8 @@ impl PeerClock {
         true
     }
 
-    fn estimate_ms(&self, now: LocalTime) -> Option<u64> {
-        self.sample
-            .lock()
-            .filter(|sample| sample.get_age(now) <= MAX_SAMPLE_AGE)?
-            .extrapolate_ms(now)
+    fn estimate_ms(&self, now: LocalTime, max_age: Duration) -> Option<u64> {
+        self.sample.lock().filter(|sample| sample.get_age(now) <= max_age)?.extrapolate_ms(now)
     }
 
     /// Estimates a silent peer's clock from a sample of any age. That needs a monotonic clock that has
@@ -92,7 +89,7 @@ impl PeerClock {
     fn estimate_beside_ms(&self, other: &Self, now: LocalTime) -> Option<u64> {
         let [own_ms, expected_ms] =
             [self, other].map(|peer| peer.joint_sample.lock().as_ref()?.extrapolate_ms(now));
-        let error_ms = other.estimate_ms(now)?.abs_diff(expected_ms?);
+        let error_ms = other.estimate_ms(now, MAX_SAMPLE_AGE)?.abs_diff(expected_ms?);
         own_ms.filter(|_| error_ms <= AGREEMENT_MS)
     }
 }
@@ -148,12 +145,16 @@ impl ReplicaClocks {
         }
     }
 
-    pub fn estimate_wall_clocks(&self, now: Instant) -> WallClocks {
+    pub fn read_clocks(&self, now: Instant) -> ClockReadings {
         let now = LocalTime { instant: now, unix_time_ms: self.host.get_unix_time_ms() };
-        std::array::from_fn(|index| {
+        let wall_clocks = std::array::from_fn(|index| {
             let Some(peer) = &self.peers[index] else { return Some(now.unix_time_ms) };
             let other = self.peers.iter().cycle().skip(index + 1).flatten().next()?;
-            peer.estimate_ms(now).or_else(|| peer.estimate_beside_ms(other, now))
-        })
+            peer.estimate_ms(now, MAX_SAMPLE_AGE).or_else(|| peer.estimate_beside_ms(other, now))
+        });
+        let mut peers = self.peers.iter().flatten();
+        let recent_peer_clocks =
+            std::array::from_fn(|_| peers.next()?.estimate_ms(now, MAX_BOUNDING_SAMPLE_AGE));
+        ClockReadings { wall_clocks, recent_peer_clocks }
     }
 }

@@ -14,7 +14,7 @@ use futures::stream::FuturesOrdered;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::clock::{CheckpointClock, has_clock_jumped};
+use crate::clock::{CheckpointClock, ClockReadings, MAX_BOUNDING_SAMPLE_AGE, has_clock_jumped};
 use crate::clock_service::ReplicaClocks;
 use crate::held_submissions::HeldSubmissions;
 use crate::pipeline::Pipeline;
@@ -90,6 +90,10 @@ impl Term {
             |chain| Some(self.pipeline.get_latest_header(state.get_chain(chain).ok()?).0.height);
         let due = self.held.select_due(arrivals, get_proposed_height, Instant::now());
         self.add_submissions(due);
+    }
+
+    fn has_paused_before(&self, now: Instant) -> bool {
+        now - self.checked_at.instant > MAX_BOUNDING_SAMPLE_AGE
     }
 
     fn release_expired_submissions(&mut self, now: Instant) {
@@ -185,12 +189,12 @@ impl Proposer {
         drop(replicated);
         let checked_at = aggregator.context.get_host().get_local_time();
         let now = checked_at.instant;
-        clock.advance_time(now, self.clocks.estimate_wall_clocks(now));
+        clock.advance_time(now, self.clocks.read_clocks(now));
         if !clock.has_caught_up() {
             self.clocks.renew_samples().await;
         }
         if is_first {
-            clock.limit_genesis_time(self.clocks.estimate_wall_clocks(Instant::now()));
+            clock.limit_genesis_time(self.clocks.read_clocks(Instant::now()).wall_clocks);
         }
         let mut term = Term {
             clock,
@@ -235,17 +239,27 @@ impl Proposer {
     }
 
     /// A jump of the wall clock may hide a suspension, so it voids the samples and the last report. The
-    /// next round then has a checkpoint, even if it only repeats an answer.
+    /// next round then has a checkpoint, even if it only repeats an answer. After a pause, or a jump of the
+    /// monotonic clock, that checkpoint's time needs a recent sample.
     async fn resample_after_jump(&self, term: &mut Term) {
         loop {
             let now = self.aggregator.context.get_host().get_local_time();
-            if !has_clock_jumped(std::mem::replace(&mut term.checked_at, now), now) {
+            let has_paused = term.has_paused_before(now.instant);
+            let has_jumped = has_clock_jumped(std::mem::replace(&mut term.checked_at, now), now);
+            if has_jumped || has_paused {
+                term.idle_deadline = now.instant;
+            }
+            if has_jumped {
+                self.clocks.renew_samples().await;
+                let now = Instant::now();
+                term.clock.record_jump(now, self.clocks.read_clocks(now));
+            } else if has_paused
+                && self.clocks.read_clocks(now.instant).recent_peer_clocks == [None; _]
+            {
+                self.clocks.renew_samples().await;
+            } else {
                 return;
             }
-            term.idle_deadline = now.instant;
-            self.clocks.renew_samples().await;
-            let now = Instant::now();
-            term.clock.record_jump(now, self.clocks.estimate_wall_clocks(now));
         }
     }
 
@@ -264,9 +278,7 @@ impl Proposer {
     fn accept_request(&self, term: &mut Term, request: Request) {
         let Request::SetTime(time_ms, reply) = request else { return term.pending.push(request) };
         let now = Instant::now();
-        let wall_clocks = self.clocks.estimate_wall_clocks(now);
-        term.clock.advance_time(now, wall_clocks);
-        match term.clock.set_time(time_ms, wall_clocks) {
+        match term.clock.set_time(now, time_ms, self.clocks.read_clocks(now)) {
             Ok(()) => {
                 term.idle_deadline = now;
                 term.pending.push(Request::SetTime(time_ms, reply));
@@ -298,15 +310,18 @@ impl Proposer {
         if !has_work && now < term.idle_deadline {
             return Ok(None);
         }
-        let wall_clocks = self.clocks.estimate_wall_clocks(now);
-        proposal.time_ms = term.clock.advance_time(now, wall_clocks);
+        let readings @ ClockReadings { wall_clocks, .. } = self.clocks.read_clocks(now);
+        proposal.time_ms = term.clock.advance_time(now, readings);
         term.idle_deadline = now + Duration::from_millis(settings.idle_checkpoint_interval_ms);
         let max_time_ms = term.clock.compute_max_time_ms(wall_clocks);
         let lag_ms = term.clock.compute_lag_ms(wall_clocks);
         let proposal = term.pipeline.push_proposal(state, signer, proposal);
         let proposal = proposal.ok_or(NotLeader { leader: None })?;
-        // The extrapolation exposes a jump since the last check to the report's readers.
-        let proposed_at = term.checked_at + (now - term.checked_at.instant);
+        // Either value exposes a pause or a jump since the last check to the report's readers.
+        let proposed_at = match term.has_paused_before(now) {
+            true => term.checked_at,
+            false => term.checked_at + (now - term.checked_at.instant),
+        };
         Ok(Some((proposal, TimeReport { proposed_at, lag_ms, max_time_ms })))
     }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use buttonwood_runtime::LocalTime;
 use tokio::time::Instant;
 
-use crate::clock::{CheckpointClock, CheckpointStreak, WallClocks};
+use crate::clock::{
+    CheckpointClock, CheckpointStreak, ClockReadings, MAX_BOUNDING_SAMPLE_AGE, WallClocks,
+};
 
 const START_MS: u64 = 1_800_000_000_000;
 const MINUTE_MS: i64 = 60_000;
@@ -21,14 +23,20 @@ fn build_wall_clocks(offsets_ms: Offsets, elapsed_ms: u64) -> WallClocks {
     offsets_ms.map(|offset_ms| (START_MS + elapsed_ms).checked_add_signed(offset_ms?))
 }
 
+/// Replica 0 leads, and has just sampled each known clock.
+fn add_recent_samples(wall_clocks: WallClocks) -> ClockReadings {
+    ClockReadings { wall_clocks, recent_peer_clocks: [wall_clocks[1], wall_clocks[2]] }
+}
+
 /// Returns the offset from true time of a clock that had caught up, after 100 s in steps of 20 ms.
 fn compute_offset_ms(offsets_ms: Offsets) -> i64 {
     let start = get_start();
     let mut clock = CheckpointClock::new(START_MS, None, start);
-    let mut time_ms = clock.advance_time(start.instant, [Some(START_MS); 3]);
+    let mut time_ms = clock.advance_time(start.instant, add_recent_samples([Some(START_MS); 3]));
     for elapsed_ms in (20..=100_000).step_by(20) {
         let now = start.instant + Duration::from_millis(elapsed_ms);
-        let next_ms = clock.advance_time(now, build_wall_clocks(offsets_ms, elapsed_ms));
+        let next_ms =
+            clock.advance_time(now, add_recent_samples(build_wall_clocks(offsets_ms, elapsed_ms)));
         assert!(next_ms > time_ms);
         time_ms = next_ms;
     }
@@ -40,7 +48,7 @@ fn compute_step_and_lag_ms(comparisons: &[Offsets]) -> (i64, i64) {
     let start = get_start();
     let (mut clock, mut outcome) = (CheckpointClock::new(START_MS, None, start), (0, 0));
     for wall_clocks in comparisons.iter().map(|offsets_ms| build_wall_clocks(*offsets_ms, 0)) {
-        let step_ms = clock.advance_time(start.instant, wall_clocks) - START_MS;
+        let step_ms = clock.advance_time(start.instant, add_recent_samples(wall_clocks)) - START_MS;
         outcome = (step_ms as i64, clock.compute_lag_ms(wall_clocks));
     }
     outcome
@@ -49,7 +57,9 @@ fn compute_step_and_lag_ms(comparisons: &[Offsets]) -> (i64, i64) {
 #[test]
 fn one_wrong_clock_has_no_effect() {
     for wrong in [Some(HOUR_MS), Some(-HOUR_MS)] {
-        for offsets_ms in [[wrong, Some(0), Some(0)], [wrong, Some(0), None], [wrong, None, None]] {
+        for offsets_ms in
+            [[wrong, Some(0), Some(0)], [wrong, Some(0), None], [Some(0), wrong, None]]
+        {
             assert_eq!(compute_offset_ms(offsets_ms), 0);
             assert_eq!(compute_step_and_lag_ms(&[offsets_ms]).0, 0);
         }
@@ -104,7 +114,8 @@ fn failover_without_an_outage_steps_by_at_most_ten_seconds() {
         let now = start + Duration::from_secs(streak_seconds + gap_seconds);
         let mut clock = CheckpointClock::new(START_MS + 1_000 * streak_seconds, streak, now);
         let wall_clocks = build_wall_clocks([Some(HOUR_MS); 3], now.unix_time_ms - START_MS);
-        let step_ms = clock.advance_time(now.instant, wall_clocks) - now.unix_time_ms;
+        let step_ms =
+            clock.advance_time(now.instant, add_recent_samples(wall_clocks)) - now.unix_time_ms;
         assert_eq!(step_ms as i64, expected_ms, "streak {streak_seconds} s, gap {gap_seconds} s");
     }
 }
@@ -115,13 +126,26 @@ fn operator_steps_only_forward_and_only_to_a_replicas_clock() {
     let mut clock = CheckpointClock::new(START_MS, None, start);
     let wall_clocks = build_wall_clocks([Some(0), Some(24 * HOUR_MS), None], 0);
     let right_ms = wall_clocks[1].unwrap();
-    assert!(clock.set_time(right_ms + HOUR_MS as u64, wall_clocks).unwrap_err().contains("3600 s"));
-    assert_eq!(clock.advance_time(start.instant, wall_clocks), START_MS);
+    assert!(
+        clock
+            .set_time(start.instant, right_ms + HOUR_MS as u64, add_recent_samples(wall_clocks))
+            .unwrap_err()
+            .contains("3600 s")
+    );
+    assert_eq!(clock.advance_time(start.instant, add_recent_samples(wall_clocks)), START_MS);
     for _ in 0..2 {
-        assert_eq!(clock.set_time(right_ms - 20_000, wall_clocks), Ok(()));
+        assert_eq!(
+            clock.set_time(start.instant, right_ms - 20_000, add_recent_samples(wall_clocks)),
+            Ok(())
+        );
     }
-    assert!(clock.set_time(START_MS, wall_clocks).unwrap_err().contains("never decreases"));
-    assert_eq!(clock.advance_time(start.instant, wall_clocks), right_ms);
+    assert!(
+        clock
+            .set_time(start.instant, START_MS, add_recent_samples(wall_clocks))
+            .unwrap_err()
+            .contains("never decreases")
+    );
+    assert_eq!(clock.advance_time(start.instant, add_recent_samples(wall_clocks)), right_ms);
     assert_eq!(clock.compute_lag_ms(wall_clocks), 0);
 }
 
@@ -148,7 +172,7 @@ fn max_time_follows_an_uncontradicted_clock_until_a_new_leader_has_caught_up() {
         for wall_clocks in
             comparisons.iter().map(|offsets_ms| build_wall_clocks(*offsets_ms, 60_000))
         {
-            clock.advance_time(now.instant, wall_clocks);
+            clock.advance_time(now.instant, add_recent_samples(wall_clocks));
             max_time_ms = clock.compute_max_time_ms(wall_clocks);
         }
         assert_eq!((max_time_ms - now.unix_time_ms) as i64, expected_ms, "{comparisons:?}");
@@ -168,12 +192,72 @@ fn after_a_jump_only_a_clock_that_confirms_the_time_contradicts_another() {
     ] {
         let now = get_start();
         let mut clock = CheckpointClock::new(START_MS, None, now);
-        clock.advance_time(now.instant, [Some(START_MS); 3]);
-        clock.record_jump(now.instant, build_wall_clocks(at_jump, 0));
+        clock.advance_time(now.instant, add_recent_samples([Some(START_MS); 3]));
+        clock.record_jump(now.instant, add_recent_samples(build_wall_clocks(at_jump, 0)));
         for offsets_ms in [at_jump, later] {
-            assert_eq!(clock.advance_time(now.instant, build_wall_clocks(offsets_ms, 0)), START_MS);
+            assert_eq!(
+                clock.advance_time(
+                    now.instant,
+                    add_recent_samples(build_wall_clocks(offsets_ms, 0))
+                ),
+                START_MS
+            );
         }
         let max_time_ms = clock.compute_max_time_ms(build_wall_clocks(later, 0));
         assert_eq!((max_time_ms - START_MS) as i64, expected_ms, "{at_jump:?}, then {later:?}");
+    }
+}
+
+#[test]
+fn time_stands_still_without_a_recent_sample_and_then_makes_up_for_it() {
+    for wrong_ms in [HOUR_MS, -HOUR_MS] {
+        let start = get_start();
+        let mut clock = CheckpointClock::new(START_MS, None, start);
+        clock.advance_time(start.instant, add_recent_samples([Some(START_MS); 3]));
+        let times_ms = [(30_000, None), (60_000, Some(0))].map(|(elapsed_ms, peer)| {
+            let wall_clocks = build_wall_clocks([Some(wrong_ms), peer, None], elapsed_ms);
+            let now = start.instant + Duration::from_millis(elapsed_ms);
+            clock.advance_time(now, add_recent_samples(wall_clocks)) - START_MS
+        });
+        assert_eq!(times_ms, [0, 60_000]);
+    }
+}
+
+#[test]
+fn leader_clocks_with_any_rate_or_jump_keep_the_time_within_seconds_of_the_peers() {
+    const SAMPLE_INTERVAL_MS: u64 = 500;
+    let jumps_ms = [0, 900, 1_900, 4_000, 29_000, HOUR_MS as u64];
+    for (rate_percent, jump_ms) in
+        [50, 100, 150, 400].map(|it| jumps_ms.map(|ms| (it, ms))).concat()
+    {
+        // A new leader may step, and counts its monotonic time since the last checkpoint.
+        for is_elected_after_jump in [false, true] {
+            let (start, mut sample, mut time_ms) = (get_start(), (0, 0), START_MS);
+            let (mut clock, mut streak) = (CheckpointClock::new(START_MS, None, start), None);
+            for true_ms in (0..=120_000).step_by(100) {
+                let own_ms = true_ms * rate_percent / 100 + jump_ms * (true_ms / 10_100);
+                let now = start + Duration::from_millis(own_ms);
+                if is_elected_after_jump && true_ms % 10_100 == 0 {
+                    clock = CheckpointClock::new(time_ms, streak, now);
+                }
+                let (sampled_true_ms, sampled_own_ms) = sample;
+                let age = Duration::from_millis(own_ms - sampled_own_ms);
+                let peer = Some(START_MS + sampled_true_ms + age.as_millis() as u64);
+                let readings = ClockReadings {
+                    wall_clocks: [Some(now.unix_time_ms), peer, peer],
+                    recent_peer_clocks: [peer.filter(|_| age <= MAX_BOUNDING_SAMPLE_AGE); 2],
+                };
+                let previous_ms =
+                    std::mem::replace(&mut time_ms, clock.advance_time(now.instant, readings));
+                streak = Some(CheckpointStreak::extend(streak, now));
+                assert!(
+                    time_ms >= previous_ms && time_ms.abs_diff(START_MS + true_ms) <= 3_000,
+                    "{time_ms} at {true_ms} ms; rate_percent={rate_percent}, jump_ms={jump_ms}"
+                );
+                if age.as_millis() as u64 >= SAMPLE_INTERVAL_MS {
+                    sample = (true_ms, own_ms);
+                }
+            }
+        }
     }
 }

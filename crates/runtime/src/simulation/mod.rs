@@ -271,6 +271,13 @@ impl Simulation {
         self.machines[machine.0].clock_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
+    /// Moves the monotonic clock of the machine's process forward, and not its wall clock.
+    pub fn jump_monotonic_clock(&mut self, machine: MachineId, distance: Duration) {
+        if let Some(process) = &mut self.machines[machine.0].process {
+            process.clock_jump += distance;
+        }
+    }
+
     /// Replaces [`SimulationSettings::sync_ms`] for the machine's later syncs.
     pub fn set_sync_ms(&mut self, machine: MachineId, sync_ms: RangeInclusive<u64>) {
         self.machines[machine.0].settings.lock().sync_ms = sync_ms;

@@ -20,6 +20,8 @@ pub(super) struct Process {
     main_task: JoinHandle<()>,
     /// The simulated time, and the runtime's time, at which the last step ended.
     clock: (u64, Instant),
+    /// What the next step adds to the monotonic clock.
+    pub clock_jump: Duration,
 }
 
 impl Process {
@@ -36,13 +38,20 @@ impl Process {
             let _guard = runtime.enter();
             (tokio::spawn(program(host)), Instant::now())
         };
-        Self { context, runtime, main_task, clock: (now_ms, started_at) }
+        Self {
+            context,
+            runtime,
+            main_task,
+            clock: (now_ms, started_at),
+            clock_jump: Duration::ZERO,
+        }
     }
 
     /// Runs the process from `start_ms` to `end_ms`, and returns the message of its panic, if any.
     pub fn run_step(&mut self, start_ms: u64, end_ms: u64) -> Option<&str> {
-        let paused_duration = Duration::from_millis(start_ms - self.clock.0);
-        let deadline = self.clock.1 + Duration::from_millis(end_ms - self.clock.0);
+        let clock_jump = std::mem::take(&mut self.clock_jump);
+        let paused_duration = clock_jump + Duration::from_millis(start_ms - self.clock.0);
+        let deadline = self.clock.1 + clock_jump + Duration::from_millis(end_ms - self.clock.0);
         self.clock = (end_ms, deadline);
         let step = async {
             if !paused_duration.is_zero() {

@@ -20,11 +20,16 @@ impl FaultInjector<'_> {
         self.cluster.list_machines(&list_replicas(GroupId::Aggregator))
     }
 
-    /// The clock stays wrong.
+    /// The wall clock stays wrong. For half of the offsets ahead, the monotonic clock of an aggregator
+    /// replica jumps too.
     pub(super) fn skew_clock(&mut self) {
         let machine = self.draw_server();
         let offset_ms = self.random.random_range(-MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS);
         self.set_clock_offset(machine, offset_ms);
+        if offset_ms % 2 == 1 && self.list_aggregator_machines().contains(&machine) {
+            let distance = Duration::from_millis(offset_ms.unsigned_abs());
+            self.cluster.simulation.jump_monotonic_clock(machine, distance);
+        }
     }
 
     /// Only in a fifth of the seeds, because several wrong clocks widen the checks of time.

@@ -405,3 +405,46 @@ fn two_fast_clocks_stop_only_the_operations_that_have_expired_by_them() {
         settle_and_check(&mut cluster);
     }
 }
+
+/// Moves both clocks of one replica `step_count` times by `step`, every 100 ms. Requires a correct time, and
+/// a receipt for an operation that is valid meanwhile.
+fn check_clock_steps(role_index: usize, has_dead_peer: bool, step: Duration, step_count: u32) {
+    let mut cluster = start_cluster(17);
+    let machines = list_machines_by_role(&mut cluster);
+    let machine = machines[role_index];
+    if has_dead_peer {
+        cluster.simulation.fail_machine(machines[2], Failure::PowerLoss);
+    }
+    let duration = step_count * SECOND / 10;
+    let valid = spawn_transfer(&cluster, duration + 20 * SECOND, duration + 5 * SECOND);
+    for count in 1..=step_count {
+        cluster.simulation.jump_monotonic_clock(machine, step);
+        cluster.simulation.set_clock_offset_ms(machine, (count * step).as_millis() as i64);
+        cluster.simulation.run_for(SECOND / 10);
+    }
+    if role_index > 0 {
+        cluster.restart_machine(machines[0]);
+    }
+    check_time_offset(&mut cluster, 0);
+    if has_dead_peer {
+        cluster.restart_machine(machines[2]);
+    }
+    assert_eq!(cluster.wait_for_task("transferring", valid).err(), None);
+    check_time_offset(&mut cluster, 0);
+}
+
+#[test]
+fn a_jump_of_both_clocks_of_one_replica_does_not_move_checkpoint_time() {
+    for (role_index, has_dead_peer) in [(0, false), (0, true), (1, false), (2, false)] {
+        for step in [8 * SECOND, 25 * SECOND, 3_600 * SECOND] {
+            check_clock_steps(role_index, has_dead_peer, step, 1);
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_clocks_run_fast_does_not_move_checkpoint_time() {
+    for has_dead_peer in [false, true] {
+        check_clock_steps(0, has_dead_peer, SECOND / 20, 400);
+    }
+}
