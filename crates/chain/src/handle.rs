@@ -96,11 +96,8 @@ impl ChainHandle {
         self.chain.replica.override_preferred_leader(index);
     }
 
-    pub async fn call(&self, request: ClientRequest) -> Result<ChainReply, ApiError> {
-        self.answer_call(request, Instant::now() + CALL_TIMEOUT).await
-    }
-
-    pub(crate) async fn answer_call(
+    /// After `deadline`, no operation or claim of `request` is admitted, and a wait ends.
+    pub async fn answer_call(
         &self,
         request: ClientRequest,
         deadline: Instant,

@@ -31,7 +31,7 @@ pub trait Backend: Send + Sync + 'static {
         chain: ChainId,
         calls: Vec<(ClientRequest, Instant)>,
     ) -> BoxStream<'_, (usize, Result<ChainReply, ApiError>)> {
-        call_separately(self, chain, calls)
+        call_separately(calls, |call, _| self.call_chain(chain, None, call))
     }
 
     /// Returns the connections to the checkers and the aggregator, if this server is a gateway.
@@ -69,12 +69,11 @@ pub trait Backend: Send + Sync + 'static {
 }
 
 /// [`Backend::call_batch`] for a chain that needs no message.
-pub(crate) fn call_separately(
-    backend: &(impl Backend + ?Sized),
-    chain: ChainId,
+pub(crate) fn call_separately<'a>(
     calls: Vec<(ClientRequest, Instant)>,
-) -> BoxStream<'_, (usize, Result<ChainReply, ApiError>)> {
+    call_chain: impl Fn(ClientRequest, Instant) -> BoxFuture<'a, Result<ChainReply, ApiError>>,
+) -> BoxStream<'a, (usize, Result<ChainReply, ApiError>)> {
     let start_call =
-        |(index, (call, _))| backend.call_chain(chain, None, call).map(move |reply| (index, reply));
+        |(index, (call, deadline))| call_chain(call, deadline).map(move |reply| (index, reply));
     FuturesUnordered::from_iter(calls.into_iter().enumerate().map(start_call)).boxed()
 }

@@ -8,7 +8,7 @@ use buttonwood_api::field::{check_length, decode_field, encode_field};
 use buttonwood_api::limits::MAX_REQUEST_WAITS;
 use buttonwood_api::proto;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_messages::credit_waits::{MAX_CREDIT_WAIT, WaitForCredits, WaitOutcome};
+use buttonwood_messages::credit_waits::{MAX_CREDIT_WAIT, WaitForCredits, WaitMode, WaitOutcome};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, ClaimReceipt, Exit, ReturnReceipt};
 use futures::future::join_all;
@@ -42,6 +42,11 @@ pub(crate) fn group_by_destination(exits: &[Exit]) -> BTreeMap<ChainId, PendingE
         groups.entry(exit.destination).or_default().push((index, *exit));
     }
     groups
+}
+
+fn report_timeout(chain: ChainId) -> ApiError {
+    let message = format!("chain {chain} did not answer a wait for credits in time");
+    ApiError::new(ErrorCode::Unavailable, message)
 }
 
 /// The sender is debited, so no error may pass for the result of its withdrawal.
@@ -84,33 +89,25 @@ fn build_response(outcomes: Vec<(usize, ExitOutcome)>) -> proto::WaitForCreditsR
 }
 
 impl Gateway {
-    /// Waits until some of `pending` have an outcome, and removes those. It returns none at `deadline`.
-    /// After a failover, the exits are registered at the next sequencer.
+    /// Waits until some of `pending` have an outcome, and removes those. It returns none at `deadline`,
+    /// which proves nothing. After a failover, the exits are registered at the next sequencer.
     pub async fn take_outcomes(
         &self,
         permit: &Permit,
         pending: &mut PendingExits,
-        reports_holds: bool,
+        mode: WaitMode,
         deadline: Instant,
     ) -> CallResult<Vec<(usize, ExitOutcome)>> {
-        let Permit { client, chain, .. } = *permit;
-        if self.backend.get_registry().is_chain_retired(chain) {
-            let refunds = Box::pin(self.take_refunds(client, pending)).await;
-            if !refunds.is_empty() {
-                return Ok(refunds);
-            }
+        if let Ok(refunds) = self.take_refunds(permit, pending).await
+            && !refunds.is_empty()
+        {
+            return Ok(refunds);
         }
-        let reply = loop {
+        loop {
             let start_time = Instant::now();
             let min_end_time = start_time + MIN_REGISTRATION_TIME;
-            let end_time = deadline.max(min_end_time);
-            let exits = pending.iter().map(|(_, exit)| *exit).collect();
-            let call = WaitForCredits { exits, reports_holds };
-            let call = self.forward_call_until(client, chain, None, end_time, call);
-            let reply = timeout_at(end_time + REPLY_TIMEOUT, call).await.map_err(|_| {
-                let message = format!("chain {chain} did not answer a wait for credits in time");
-                ApiError::new(ErrorCode::Unavailable, message)
-            })?;
+            let reply = self.call_destination(permit, pending, mode, deadline.max(min_end_time));
+            let reply = reply.await;
             // The next sequencer starts the chain's wait anew, so after a failover the call can time out.
             let has_timed_out = |error: &proto::Error| {
                 error.code == ErrorCode::Unavailable.get_name()
@@ -121,10 +118,24 @@ impl Gateway {
             }
             let reply = reply?;
             if !reply.is_empty() || Instant::now().max(min_end_time) >= deadline {
-                break reply;
+                return Ok(reply);
             }
             sleep_until(min_end_time).await;
-        };
+        }
+    }
+
+    /// Makes one call that is admitted until `end_time`, and removes the exits with an outcome from `pending`.
+    async fn call_destination(
+        &self,
+        &Permit { client, chain, .. }: &Permit,
+        pending: &mut PendingExits,
+        mode: WaitMode,
+        end_time: Instant,
+    ) -> CallResult<Vec<(usize, ExitOutcome)>> {
+        let call = WaitForCredits { exits: pending.iter().map(|(_, exit)| *exit).collect(), mode };
+        let call = self.forward_call_until(client, chain, None, end_time, call);
+        let reply = timeout_at(end_time + REPLY_TIMEOUT, call).await;
+        let reply = reply.map_err(|_| report_timeout(chain))??;
         let mut remaining = Vec::from_iter(pending.iter().copied().map(Some));
         let outcomes = reply.into_iter().map(|(call_index, outcome)| {
             let (index, exit) = remaining.get_mut(usize::from(call_index))?.take()?;
@@ -132,7 +143,8 @@ impl Gateway {
                 WaitOutcome::Credited(it) if it.exit == exit => ExitOutcome::Credited(it),
                 WaitOutcome::Returned(it) if it.is_for(&exit) => ExitOutcome::Returned(it),
                 WaitOutcome::Credited(_) | WaitOutcome::Returned(_) => ExitOutcome::Replaced,
-                WaitOutcome::Held => reports_holds.then_some(ExitOutcome::Held)?,
+                WaitOutcome::Held if mode == WaitMode::UntilClaimedOrHeld => ExitOutcome::Held,
+                WaitOutcome::Held => return None,
             };
             Some((index, outcome))
         });
@@ -141,21 +153,31 @@ impl Gateway {
         Ok(outcomes)
     }
 
-    /// Removes those of `pending` whose source proves their refund.
+    /// Removes those of `pending` whose source proves their refund, if their destination is retired. Fails
+    /// if there is none, and a source has not answered.
     async fn take_refunds(
         &self,
-        client: ClientId,
+        &Permit { client, chain, .. }: &Permit,
         pending: &mut PendingExits,
-    ) -> Vec<(usize, ExitOutcome)> {
+    ) -> CallResult<Vec<(usize, ExitOutcome)>> {
+        if !self.backend.get_registry().is_chain_retired(chain) {
+            return Ok(Vec::new());
+        }
         let answers =
             join_all(pending.iter().map(|(_, exit)| self.find_refund(client, exit))).await;
-        let (mut answers, mut refunds) = (answers.into_iter(), Vec::new());
+        let (mut answers, mut refunds, mut failure) = (answers.into_iter(), Vec::new(), None);
         pending.retain(|(index, _)| {
-            let Some(Ok(Some(receipt))) = answers.next() else { return true };
-            refunds.push((*index, ExitOutcome::Returned(receipt)));
+            match answers.next().expect("each exit has an answer") {
+                Ok(Some(receipt)) => refunds.push((*index, ExitOutcome::Returned(receipt))),
+                Ok(None) => return true,
+                Err(error) => {
+                    failure = Some(error);
+                    return true;
+                }
+            }
             false
         });
-        refunds
+        failure.filter(|_| refunds.is_empty()).map_or(Ok(refunds), Err)
     }
 
     /// Gives each exit of `request` one result. An exit counts toward its destination's share until then.
@@ -171,9 +193,8 @@ impl Gateway {
         let streams = group_by_destination(&exits).into_iter().map(|(destination, pending)| {
             let permit = self.admission.try_acquire(client, destination, pending.len());
             let wait = CreditStream { gateway: self.clone(), destination, permit, pending };
-            stream::unfold((wait, true), move |(mut wait, is_first)| async move {
-                let response = wait.receive_results(deadlines.timeout, is_first).await?;
-                Some((response, (wait, false)))
+            stream::unfold(wait, move |mut wait| async move {
+                Some((wait.receive_results(deadlines).await?, wait))
             })
             .boxed()
         });
@@ -191,27 +212,48 @@ struct CreditStream {
 impl CreditStream {
     async fn receive_results(
         &mut self,
-        deadline: Instant,
-        is_first: bool,
+        deadlines: Deadlines,
     ) -> Option<proto::WaitForCreditsResponse> {
-        let outcomes = match &self.permit {
-            _ if self.pending.is_empty() => return None,
-            Err(error) => Err(error.clone().into()),
-            Ok(_) if !is_first && Instant::now() >= deadline => Ok(Vec::new()),
-            Ok(permit) => {
-                self.gateway.take_outcomes(permit, &mut self.pending, false, deadline).await
+        if self.pending.is_empty() {
+            return None;
+        }
+        let result = self.take_results(deadlines).await;
+        let (outcomes, error) = result.unwrap_or_else(|error| (Vec::new(), Some(error)));
+        let mut response = build_response(outcomes);
+        if let Some(error) = error.filter(|_| !self.pending.is_empty()) {
+            let indexes = self.pending.drain(..).map(|(index, _)| index as u32);
+            response.failures.push(build_failure(indexes.collect(), error));
+        }
+        Some(response)
+    }
+
+    /// Returns the next outcomes. After the timeout, it also returns the error of the exits that stay pending.
+    async fn take_results(
+        &mut self,
+        deadlines: Deadlines,
+    ) -> CallResult<(Vec<(usize, ExitOutcome)>, Option<proto::Error>)> {
+        let Self { gateway, destination, permit, pending } = self;
+        let permit = permit.as_ref().map_err(ApiError::clone)?;
+        let mut outcomes = Vec::new();
+        if Instant::now() < deadlines.timeout {
+            let mode = WaitMode::UntilClaimed;
+            outcomes = gateway.take_outcomes(permit, pending, mode, deadlines.timeout).await?;
+        }
+        if !outcomes.is_empty() {
+            return Ok((outcomes, None));
+        }
+        let read_deadline = deadlines.compute_read_deadline();
+        let read = async {
+            let refunds = gateway.take_refunds(permit, pending).await?;
+            if !refunds.is_empty() {
+                return Ok((refunds, None));
             }
+            let mode = WaitMode::LinearizableRead;
+            let outcomes = gateway.call_destination(permit, pending, mode, read_deadline).await?;
+            let message = format!("chain {destination} has no certified credit yet");
+            Ok((outcomes, Some(ApiError::new(ErrorCode::NotCertified, message).into())))
         };
-        let error = match outcomes {
-            Ok(outcomes) if !outcomes.is_empty() => return Some(build_response(outcomes)),
-            Ok(_) => {
-                let message = format!("chain {} has no certified credit yet", self.destination);
-                ApiError::new(ErrorCode::NotCertified, message).into()
-            }
-            Err(error) => error,
-        };
-        let indexes = self.pending.drain(..).map(|(index, _)| index as u32);
-        let failures = vec![build_failure(indexes.collect(), error)];
-        Some(proto::WaitForCreditsResponse { failures, ..Default::default() })
+        // Boxed, because this rare path would otherwise enlarge every wait's future.
+        Box::pin(timeout_at(read_deadline, read)).await.map_err(|_| report_timeout(*destination))?
     }
 }

@@ -33,9 +33,12 @@ const SEQUENCER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_s
 /// A call to a chosen replica asks for its status, which it answers without waiting.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Calls the chain replica in this process.
-pub type LocalCall =
-    Arc<dyn Fn(ClientRequest) -> BoxFuture<'static, Result<ChainReply, ApiError>> + Send + Sync>;
+/// Calls the chain replica in this process, with the deadline of the admission or the wait.
+pub type LocalCall = Arc<
+    dyn Fn(ClientRequest, Instant) -> BoxFuture<'static, Result<ChainReply, ApiError>>
+        + Send
+        + Sync,
+>;
 
 pub(crate) struct NodeBackend {
     context: NodeContext,
@@ -131,7 +134,7 @@ impl Backend for NodeBackend {
         };
         let node = self.context.endpoint.get_node_id();
         if chain == *local_chain && replica.is_none_or(|replica| replica == node) {
-            return call(request);
+            return call(request, Instant::now() + CALL_TIMEOUT);
         }
         let target = replica.map_or(format!("chain {chain}"), |replica| replica.to_string());
         let message = format!("this server is {node}, but the call needs {target}; use a gateway");
@@ -143,8 +146,11 @@ impl Backend for NodeBackend {
         chain: ChainId,
         mut calls: Vec<(ClientRequest, Instant)>,
     ) -> BoxStream<'_, (usize, Result<ChainReply, ApiError>)> {
-        if self.local.is_some() {
-            return call_separately(self, chain, calls);
+        if let Some((local_chain, call)) = &self.local {
+            return call_separately(calls, |request, deadline| match chain == *local_chain {
+                true => call(request, deadline),
+                false => self.call_chain(chain, None, request),
+            });
         }
         calls.iter_mut().for_each(|(call, _)| call.client = self.qualify_client(call.client));
         run_remote_batch(calls, move |batch| {

@@ -9,7 +9,7 @@ use buttonwood_api::field::check_length;
 use buttonwood_api::limits::MAX_REQUEST_WAITS;
 use buttonwood_api::{ClaimWait, Detail, OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::chain::{ClientId, GetCertificate};
-use buttonwood_messages::credit_waits::MAX_WAITED_EXITS;
+use buttonwood_messages::credit_waits::{MAX_WAITED_EXITS, WaitMode};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, ClaimMode, Exit, OperationReceipt};
 use futures::FutureExt;
@@ -173,7 +173,8 @@ impl Gateway {
         statuses: &mut Vec<(usize, OutputStatus)>,
     ) {
         while !pending.is_empty() {
-            match self.take_outcomes(permit, &mut pending, true, deadlines.timeout).await {
+            let mode = WaitMode::UntilClaimedOrHeld;
+            match self.take_outcomes(permit, &mut pending, mode, deadlines.timeout).await {
                 Ok(outcomes) if outcomes.is_empty() => return,
                 Ok(outcomes) => {
                     for (index, outcome) in outcomes {

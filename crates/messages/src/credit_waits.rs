@@ -10,13 +10,22 @@ pub const MAX_WAITED_EXITS: usize = 1_000;
 /// Leaves time to build the receipts within `CALL_TIMEOUT`.
 pub const MAX_CREDIT_WAIT: Duration = Duration::from_secs(10);
 
-/// Answered once some of `exits` have an outcome, with those. The reply is empty if none has one
-/// within the call's timeout or [`MAX_CREDIT_WAIT`], which proves nothing about them.
+/// Answered with those of `exits` that have an outcome.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct WaitForCredits {
     pub exits: Vec<Exit>,
-    /// Whether [`WaitOutcome::Held`] is an outcome.
-    pub reports_holds: bool,
+    pub mode: WaitMode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WaitMode {
+    /// Waits for the first outcome, at most for the call's timeout or [`MAX_CREDIT_WAIT`]. The reply
+    /// proves nothing about the exits that it omits.
+    UntilClaimed,
+    /// The same, and [`WaitOutcome::Held`] is an outcome too.
+    UntilClaimedOrHeld,
+    /// Does not wait. An exit that the reply omits had no certified claim at the start of the call.
+    LinearizableRead,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -2,7 +2,7 @@
 
 use buttonwood_messages::chain::PolicyHold;
 use buttonwood_messages::credit_waits::{
-    MAX_CREDIT_WAIT, MAX_WAITED_EXITS, WaitForCredits, WaitOutcome,
+    MAX_CREDIT_WAIT, MAX_WAITED_EXITS, WaitForCredits, WaitMode, WaitOutcome,
 };
 use buttonwood_messages::{ApiError, check_length};
 use buttonwood_protocol::Exit;
@@ -16,16 +16,20 @@ use crate::state::tables::{self, ItemLocation};
 impl Call<'_> {
     pub(super) async fn wait_for_credits(
         &self,
-        WaitForCredits { exits, reports_holds }: WaitForCredits,
+        WaitForCredits { exits, mode }: WaitForCredits,
     ) -> Result<Vec<(u16, WaitOutcome)>, ApiError> {
         check_length("exits", exits.len(), MAX_WAITED_EXITS)?;
+        if mode == WaitMode::LinearizableRead {
+            // Boxed, because this rare path would otherwise enlarge every wait's future.
+            return Box::pin(self.read_outcomes(&exits)).await;
+        }
         let deadline = self.deadline.min(Instant::now() + MAX_CREDIT_WAIT);
         let committed_height = self.epochs.get_certification().get_committed_height();
         // Registered before the look-up, so that each certified credit is in one of the two.
         let mut wait = self.epochs.credit_waits.register_exits(&exits);
         let mut locations = self.find_credits(&exits).await?;
         let certified_height = self.epochs.get_certified_height();
-        let held_indexes = match reports_holds {
+        let held_indexes = match mode == WaitMode::UntilClaimedOrHeld {
             true => self.list_held_exits(&exits, &locations).await?,
             false => Vec::new(),
         };
@@ -47,6 +51,33 @@ impl Call<'_> {
         }
         let held_indexes = held_indexes.into_iter().filter(|index| locations[*index].is_none());
         let mut outcomes = Vec::from_iter(held_indexes.map(|it| (it as u16, WaitOutcome::Held)));
+        let failure = self.add_claim_outcomes(locations, &mut outcomes).await?;
+        // An unreadable epoch fails the call only once no other exit has an outcome.
+        failure.filter(|_| outcomes.is_empty()).map_or(Ok(outcomes), Err)
+    }
+
+    /// See [`WaitMode::LinearizableRead`].
+    async fn read_outcomes(&self, exits: &[Exit]) -> Result<Vec<(u16, WaitOutcome)>, ApiError> {
+        self.confirm_recency().await?;
+        let mut locations = self.find_credits(exits).await?;
+        let max_height = locations.iter().flatten().map(|location| location.height).max();
+        let certified_height = match max_height > Some(self.epochs.get_certified_height()) {
+            true => self.confirm_certified_height().await?,
+            false => self.epochs.get_certified_height(),
+        };
+        for location in &mut locations {
+            location.take_if(|location| location.height > certified_height);
+        }
+        let mut outcomes = Vec::new();
+        self.add_claim_outcomes(locations, &mut outcomes).await?.map_or(Ok(outcomes), Err)
+    }
+
+    /// Adds the outcome at each of `locations`, which are certified. Returns the error of an unreadable one.
+    async fn add_claim_outcomes(
+        &self,
+        locations: Vec<Option<ItemLocation>>,
+        outcomes: &mut Vec<(u16, WaitOutcome)>,
+    ) -> Result<Option<ApiError>, ApiError> {
         let (indexes, items): (Vec<_>, _) = (0..)
             .zip(locations)
             .filter_map(|(index, location)| Some((index, Ok((location?, ())))))
@@ -64,8 +95,7 @@ impl Call<'_> {
                 Err(error) => failure = Some(error),
             }
         }
-        // An unreadable epoch fails the call only once no other exit has an outcome.
-        failure.filter(|_| outcomes.is_empty()).map_or(Ok(outcomes), Err)
+        Ok(failure)
     }
 
     /// Returns where the applied state has each exit's position credited.

@@ -14,6 +14,7 @@ use buttonwood_client::protocol::testing::{TOKEN, derive_key};
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
 use buttonwood_gateway::{Backend, GatewaySettings};
+use buttonwood_messages::credit_waits::WaitMode;
 use buttonwood_runtime::Host;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
@@ -158,7 +159,9 @@ impl Backend for MockBackend {
                 if let Some(reply) = self.state.lock().unwrap().wait_replies.pop_front() {
                     return reply;
                 }
-                if !self.chains.lock().unwrap().list_credits(&wait.exits).is_empty() {
+                if wait.mode == WaitMode::LinearizableRead
+                    || !self.chains.lock().unwrap().list_credits(&wait.exits).is_empty()
+                {
                     break;
                 }
                 tokio::time::sleep(Duration::from_millis(2)).await;

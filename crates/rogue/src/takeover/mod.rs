@@ -134,12 +134,13 @@ impl Chain {
             let chain = chain.clone();
             async move { chain.answer_request(call.request).await }.boxed()
         });
+        let local_call = call.clone();
         let address = node.config.public_listen_address.as_ref().expect("a replica has one");
         buttonwood_gateway::start_for_replica(
             context.clone(),
             address,
             self.hub.chain,
-            call.clone(),
+            Arc::new(move |request, _| local_call(request)),
             Default::default(),
         )
         .await

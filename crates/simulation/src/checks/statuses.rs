@@ -5,6 +5,7 @@ use std::fmt::Debug;
 
 use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{ChainReply, ChainRequest, ExitStatus, OperationStatus};
+use buttonwood_messages::credit_waits::WaitMode;
 use buttonwood_protocol::Height;
 
 use super::model::{ExitKey, OperationKey, get_operation_key};
@@ -30,8 +31,24 @@ pub(super) fn check_claim_statuses(model: &Model) -> Verdict {
         statuses
     };
     let find_return = |key: &ExitKey| Some(model.returns.get(key)?.0);
-    check_statuses(model, list_statuses, |key| {
-        model.credits.get(key).map(|it| it.0).or(find_return(key))
+    let find_height = |key: &ExitKey| model.credits.get(key).map(|it| it.0).or(find_return(key));
+    check_statuses(model, list_statuses, find_height)?;
+    check_calls(model, |_, call| {
+        if let (ChainRequest::WaitForCredits(request), Ok(ChainReply::WaitForCredits(outcomes))) =
+            (&call.request, &call.result)
+            && request.mode == WaitMode::LinearizableRead
+        {
+            for (index, exit) in (0..).zip(&request.exits) {
+                let key = (exit.source, exit.position);
+                ensure!(
+                    outcomes.iter().any(|outcome| outcome.0 == index)
+                        || find_height(&key)
+                            .is_none_or(|it| it > model.get_acknowledged_height(call)),
+                    "{key:?} had no outcome after its claim was certified"
+                );
+            }
+        }
+        Ok(())
     })
 }
 

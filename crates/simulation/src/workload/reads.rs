@@ -4,7 +4,7 @@ use buttonwood_messages::chain::{
     ChainRequest, GetBalances, GetCertificate, GetClaim, GetClaimProof, GetExitStatus,
     GetOperation, ReadEpochs, ReadTransfers,
 };
-use buttonwood_messages::credit_waits::WaitForCredits;
+use buttonwood_messages::credit_waits::{WaitForCredits, WaitMode};
 use buttonwood_messages::listing::{EntryKind, ListHistory, Order};
 use buttonwood_messages::statement::{GetStatement, StatementScope};
 use buttonwood_protocol::{ChainId, Height, TransferKind};
@@ -110,7 +110,11 @@ impl Generator {
                 let exit = draw_claim()?;
                 let others = knowledge.exits.iter().rev().take(8).map(|(exit, _)| *exit);
                 let exits = others.chain([exit]).filter(|it| it.destination == exit.destination);
-                let call = WaitForCredits { exits: exits.collect(), reports_holds: true };
+                let mode = match exit.position.0 % 2 {
+                    0 => WaitMode::UntilClaimedOrHeld,
+                    _ => WaitMode::LinearizableRead,
+                };
+                let call = WaitForCredits { exits: exits.collect(), mode };
                 (exit.destination, call.into())
             }
             _ => return None,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use buttonwood_delivery::MAX_PERIOD_RETURNS;
 use buttonwood_messages::chain::{GetClaim, SetClaimPolicy, SubmitClaim};
-use buttonwood_messages::credit_waits::{WaitForCredits, WaitOutcome};
+use buttonwood_messages::credit_waits::{WaitForCredits, WaitMode, WaitOutcome};
 use buttonwood_protocol::limits::{MAX_WITHDRAWAL_OUTPUTS, MIN_LIFETIME_SECONDS};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
@@ -48,7 +48,7 @@ async fn block_wallet(client: &Client, chain: ChainId, wallet_index: usize) {
 /// Returns `None` for a credit. It claims nothing.
 async fn wait_for_outcome(client: &Client, exit: Exit) -> Option<ReturnReason> {
     loop {
-        let call = WaitForCredits { exits: vec![exit], reports_holds: false };
+        let call = WaitForCredits { exits: vec![exit], mode: WaitMode::UntilClaimed };
         match client.retry_call(exit.destination, call).await.unwrap().pop() {
             Some((_, WaitOutcome::Returned(receipt))) => return Some(receipt.reason),
             Some(_) => return None,

@@ -4,11 +4,12 @@ use buttonwood_messages::ErrorCode;
 use buttonwood_messages::chain::{
     ExitStatus, GetExitStatus, GetOperation, OperationStatus, SubmitClaim,
 };
+use buttonwood_messages::credit_waits::{WaitForCredits, WaitMode};
 use buttonwood_messages::listing::{
     EntryKind, GetPolicyHolds, ListCertificates, ListExitPositions, ListHistory, Order,
 };
 use buttonwood_protocol::{
-    Action, Amount, ClaimMode, GroupId, Height, NodeId, Output, OutputTerms, RegistryChange,
+    Action, Amount, ClaimMode, Exit, GroupId, Height, NodeId, Output, OutputTerms, RegistryChange,
     RegistryVersion, SignedOperation, TokenId, TokenListing, TokenOperation, TransferId,
 };
 use buttonwood_simulation::{Cluster, Configuration, Target};
@@ -149,5 +150,53 @@ fn a_destination_accepts_a_token_as_soon_as_the_registry_lists_it() {
             }
         });
         assert!(is_accepted, "token index {index}");
+    }
+}
+
+/// Returns whether `exit` has an outcome, by the read that ends a wait for credits.
+fn read_credit(cluster: &mut Cluster, target: Target, exit: Exit) -> Result<bool, ErrorCode> {
+    cluster.run_as_operator("reading a credit", move |client| async move {
+        let call = WaitForCredits { exits: vec![exit], mode: WaitMode::LinearizableRead };
+        let outcomes = client.call_chain(DESTINATION, target, call).await;
+        outcomes.map(|outcomes| !outcomes.is_empty()).map_err(|error| error.code)
+    })
+}
+
+#[test]
+fn a_wait_does_not_end_without_a_credit_that_the_aggregator_or_a_later_sequencer_has_shown() {
+    for is_certificate_late in [true, false] {
+        let (cluster, group) =
+            (&mut Cluster::start(Configuration::new(3)), GroupId::Chain(DESTINATION));
+        let bundle = crate::rotation::create_bundle(cluster);
+        let exit = bundle.iterate_exits().next().unwrap();
+        let sequencer @ NodeId::Replica { index, .. } = cluster.wait_for_leader(group) else {
+            unreachable!("a leader is a replica");
+        };
+        let (machine, target) = (cluster.get_machine(sequencer), Target::Replica(index));
+        assert_eq!(read_credit(cluster, target, exit), Ok(false));
+        let replicas = cluster.list_machines(&list_replicas(group));
+        if is_certificate_late {
+            cluster
+                .simulation
+                .block_links(&cluster.list_machines(&list_hub_nodes(cluster)), &replicas);
+        } else {
+            cluster.simulation.set_paused(machine, true);
+            cluster.simulation.block_links(&replicas, &[machine]);
+        }
+        let claim =
+            cluster.spawn_task(GATEWAY, |client| async move { client.submit_claim(bundle).await });
+        if is_certificate_late {
+            cluster.simulation.run_for(SECOND / 3);
+            let certified_height = read_status(cluster, sequencer).certified_height;
+            assert!(certified_height < read_certified_height(cluster, DESTINATION));
+        } else {
+            assert_eq!(cluster.wait_for_task("claiming", claim).len(), 1);
+            cluster.simulation.resume_from_suspension(machine);
+        }
+        let result = read_credit(cluster, target, exit);
+        assert!(result.is_err_and(ErrorCode::is_retriable), "{result:?}");
+        cluster.simulation.heal_network();
+        cluster.simulation.run_for(5 * SECOND);
+        assert_eq!(read_credit(cluster, Target::Leader, exit), Ok(true));
     }
 }

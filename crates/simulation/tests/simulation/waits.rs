@@ -9,7 +9,7 @@ use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainReply, ChainRequest, ChainService, ClientId, ClientRequest, ExitStatus,
     GetCertificate, SubmitOperations,
 };
-use buttonwood_messages::credit_waits::WaitForCredits;
+use buttonwood_messages::credit_waits::{WaitForCredits, WaitMode};
 use buttonwood_protocol::{
     Action, Amount, ClaimMode, GroupId, NodeId, OperationReceipt, SignedOperation, decode, encode,
 };
@@ -258,7 +258,10 @@ fn a_reply_does_not_wait_for_another_clients_call_in_its_batch() {
         };
         let nested = CallBatch { calls: Vec::new(), max_reply_bytes: 0, sink: None };
         let requests = [
-            encode(&ChainRequest::from(WaitForCredits { exits, reports_holds: true })),
+            encode(&ChainRequest::from(WaitForCredits {
+                exits,
+                mode: WaitMode::UntilClaimedOrHeld,
+            })),
             encode(&ChainRequest::from(GetCertificate { height: None })),
             encode(&ChainRequest::from(nested)),
             vec![0xff],
