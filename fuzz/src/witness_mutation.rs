@@ -85,7 +85,7 @@ pub fn recompute_state_roots(witness: &mut Witness) {
 }
 
 /// Replaces `pruned` with a complete map of its leaves, on which no operation is refused.
-fn remove_hash_nodes(pruned: &mut PrunedMap) {
+pub fn remove_hash_nodes(pruned: &mut PrunedMap) {
     let entries = BTreeMap::from_iter(pruned.nodes.iter().filter_map(|node| match *node {
         PrunedNode::Leaf { key, value } => Some((key, value)),
         _ => None,

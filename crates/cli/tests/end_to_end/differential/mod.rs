@@ -5,6 +5,7 @@ mod cases;
 mod chain_rules;
 mod history;
 mod refunds;
+mod witness_rules;
 
 use std::fs;
 use std::path::Path;
@@ -24,41 +25,6 @@ use self::history::History;
 const BYTE_MUTATION_COUNT: usize = 1_000;
 const FIELD_MUTATION_COUNT: usize = 3_000;
 const REGISTRY_MUTATION_COUNT: usize = 300;
-/// Parts of the errors that the mutations must cause, so that they are known to reach each rule.
-const EXPECTED_CAUSES: [&str; 32] = [
-    "has the return flag",
-    "order of claim_index",
-    "absent or not returnable",
-    "returned as expired",
-    "credited after its deadline",
-    "that its contents have",
-    "does not upgrade chain",
-    "already has protocol version 2",
-    "malformed encoding",
-    "is not known here yet",
-    "does not list chain",
-    "of its previous header",
-    "does not visit",
-    "reached a pruned node",
-    "is above 2^64 - 1",
-    "is below that of the previous header",
-    "below height",
-    "position would pass 2^64 - 1",
-    "order of checkpoint sequence",
-    "invalid range_start",
-    "not all unclaimed",
-    "not sorted",
-    "its own chain",
-    "amount 0",
-    "withdraws more",
-    "would pass 2^128 - 1",
-    "supply cap",
-    "not included in epoch",
-    "not included in checkpoint",
-    "not signed by this network's aggregator",
-    "no valid path to that key's pinned root",
-    "more retirement proofs",
-];
 
 fn run_python_checker(command: &str, path: &Path, contents: &[u8]) -> Output {
     fs::write(path, contents).unwrap();
@@ -264,7 +230,8 @@ async fn the_python_checker_agrees_on_real_and_mutated_epochs() {
 
     let python = run_python_checker("verify-witnesses", &path, cases.text.as_bytes());
     cases.compare_verdicts(&python);
-    for cause in EXPECTED_CAUSES {
-        assert!(cases.count_refusals(cause) > 0, "no mutation was refused with {cause:?}");
+    // `add_upgrade_cases` constructs these. `witness_rules` constructs a violation of each other rule.
+    for cause in ["does not upgrade chain", "already has protocol version 2"] {
+        assert!(cases.count_refusals(cause) > 0, "no case was refused with {cause:?}");
     }
 }
