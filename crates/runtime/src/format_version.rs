@@ -11,10 +11,10 @@ pub struct FormatVersion(pub u16);
 
 impl FormatVersion {
     /// The lowest version that this executable sends and writes. It still opens the data of lower ones.
-    pub const MIN: Self = Self(4);
+    pub const MIN: Self = Self(5);
     /// The highest version that this release supports. Node code asks
     /// [`Host::get_max_format_version`](crate::Host::get_max_format_version) instead.
-    pub const MAX: Self = Self(4);
+    pub const MAX: Self = Self(5);
 }
 
 impl Default for FormatVersion {

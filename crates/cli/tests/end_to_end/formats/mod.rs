@@ -17,6 +17,7 @@ pub use recording::{EXPECTED_FILE, pack_directory};
 pub use upgrade::{connect_to_cluster, unpack_deployment};
 
 const SCHEMA_FILE: &str = "schema.txt";
+const SUPERSEDED_FILE: &str = "fixtures/superseded.txt";
 
 fn get_repository_root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
@@ -57,20 +58,28 @@ fn build_schema() -> BTreeSet<String> {
     source_schema::describe_crates().into_iter().chain(interfaces.concat()).collect()
 }
 
+/// Fails if `is_kept` is false for a line of a release's `file_name` that [`SUPERSEDED_FILE`] does not list.
+fn check_released_lines(file_name: &str, is_kept: impl Fn(&Path, &str) -> bool) {
+    let superseded = fs::read_to_string(get_repository_root().join(SUPERSEDED_FILE)).unwrap();
+    let superseded = BTreeSet::from_iter(superseded.lines());
+    let mut changed_lines = BTreeSet::new();
+    for release in list_releases() {
+        let frozen = fs::read_to_string(release.join(file_name)).unwrap();
+        assert!(!frozen.is_empty(), "{file_name} of {} is empty", release.display());
+        let is_changed = |line: &&str| !superseded.contains(line) && !is_kept(&release, line);
+        changed_lines.extend(frozen.lines().filter(is_changed).map(str::to_owned));
+    }
+    assert!(
+        changed_lines.is_empty(),
+        "these lines of a released {file_name} no longer hold; see docs/compatibility.md:\n{}",
+        Vec::from_iter(changed_lines).join("\n")
+    );
+}
+
 #[test]
 fn every_released_definition_is_unchanged() {
     let schema = build_schema();
-    for path in list_releases().iter().map(|release| release.join(SCHEMA_FILE)) {
-        let frozen = fs::read_to_string(&path).unwrap();
-        assert!(!frozen.is_empty(), "{} is empty", path.display());
-        let missing = Vec::from_iter(frozen.lines().filter(|line| !schema.contains(*line)));
-        assert!(
-            missing.is_empty(),
-            "these definitions in {} were changed or removed; see docs/compatibility.md:\n{}",
-            path.display(),
-            missing.join("\n")
-        );
-    }
+    check_released_lines(SCHEMA_FILE, |_, line| schema.contains(line));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

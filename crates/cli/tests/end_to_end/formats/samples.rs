@@ -2,7 +2,6 @@
 //!
 //! They cover what the schema cannot see: the Borsh library, and encoders written by hand.
 
-use std::fs;
 use std::path::Path;
 
 use buttonwood_delivery::wire::DeliveryService;
@@ -19,11 +18,13 @@ use buttonwood_replication::fuzzing::ReplicaMessage;
 use buttonwood_transport::fuzzing::{ClientHelloBody, ServerHelloBody};
 use buttonwood_transport::{Message, Service};
 
-use super::{list_releases, write_lines};
+use super::{check_released_lines, write_lines};
 
 const SAMPLES_FILE: &str = "samples.txt";
 /// For each value of the first two bytes, which are usually enum tags.
 const MAX_SAMPLES_PER_PREFIX: usize = 2;
+/// Their samples have the layout of version 1 with arbitrary version bytes, which they decoded and then refused.
+const RELEASES_WITH_ONE_WITNESS_LAYOUT: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 struct Codec {
     name: &'static str,
@@ -102,14 +103,15 @@ pub fn write_samples(release: &Path) {
 
 #[test]
 fn every_released_sample_decodes_and_encodes_to_the_same_bytes() {
-    for path in list_releases().iter().map(|release| release.join(SAMPLES_FILE)) {
-        let samples = fs::read_to_string(&path).unwrap();
-        assert!(!samples.is_empty(), "{} is empty", path.display());
-        for (index, line) in samples.lines().enumerate() {
-            let (name, expected) = line.split_once(' ').unwrap();
-            let codec = CODECS.iter().find(|codec| codec.name == name).expect(name);
-            let actual = (codec.reencode_sample)(&hex::decode(expected).unwrap()).map(hex::encode);
-            assert_eq!(actual.as_deref(), Ok(expected), "{}:{}", path.display(), index + 1);
+    check_released_lines(SAMPLES_FILE, |release, line| {
+        let (name, sample) = line.split_once(' ').unwrap();
+        let mut sample = hex::decode(sample).unwrap();
+        if name == "witness"
+            && RELEASES_WITH_ONE_WITNESS_LAYOUT.iter().any(|it| release.ends_with(it))
+        {
+            sample[0] = sample[0].min(ProtocolVersion::V1.to_number());
         }
-    }
+        let codec = CODECS.iter().find(|codec| codec.name == name);
+        codec.is_some_and(|codec| (codec.reencode_sample)(&sample).is_ok_and(|it| it == sample))
+    });
 }
