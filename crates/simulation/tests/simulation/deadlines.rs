@@ -2,7 +2,7 @@
 
 use buttonwood_chain::EpochCadence;
 use buttonwood_messages::chain::SubmitClaim;
-use buttonwood_messages::credit_waits::{WaitForCredits, WaitOutcome};
+use buttonwood_messages::credit_waits::{WaitForCredits, WaitMode, WaitOutcome};
 use buttonwood_protocol::limits::{MAX_WITHDRAWAL_OUTPUTS, MIN_LIFETIME_SECONDS};
 use buttonwood_protocol::{
     Action, ClaimMode, Exit, GroupId, OperationReceipt, Output, OutputTerms,
@@ -23,7 +23,7 @@ async fn withdraw(client: &Client, mode: ClaimMode, terms: &[OutputTerms]) -> Op
 
 async fn wait_for_credit(client: &Client, exit: Exit) {
     loop {
-        let call = WaitForCredits { exits: vec![exit], reports_holds: false };
+        let call = WaitForCredits { exits: vec![exit], mode: WaitMode::UntilClaimed };
         if let Some((_, outcome)) = client.retry_call(DESTINATION, call).await.unwrap().pop() {
             return assert!(!matches!(outcome, WaitOutcome::Returned(_)), "{exit:?}");
         }
