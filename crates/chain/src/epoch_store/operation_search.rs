@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use buttonwood_messages::ApiError;
 use buttonwood_messages::chain::ClientId;
-use buttonwood_protocol::{Address, Height, SignedOperation, TransferId};
+use buttonwood_protocol::{Address, Height, PaymentTerms, SignedOperation, TransferId};
 use buttonwood_storage::{IdMatch, StorageError};
 use futures::future::join_all;
 
@@ -37,10 +37,11 @@ fn read_key(epoch: &dyn ItemReader, index: u32) -> Result<OperationKey, ApiError
         .map(|signed| (signed.compute_sender(), signed.operation.transfer_id))
 }
 
-/// An epoch in memory has the keys of its withdrawals only.
+/// An epoch in memory has the keys of its withdrawals only. A sweep's exits name the swept wallets, not its signer.
 fn get_withdrawal_key(epoch: &Epoch, index: u32) -> Option<OperationKey> {
     let exit = &epoch.executed.exits[*epoch.get_exit_indexes(index).first()? as usize];
-    Some((exit.payment.sender, exit.payment.transfer_id))
+    let payment = &exit.payment;
+    (payment.terms != PaymentTerms::Sweep).then_some((payment.sender, payment.transfer_id))
 }
 
 fn find_matches(
