@@ -30,6 +30,7 @@ impl proto::GetStatementResponse {
             closing_header_hash: hex::encode(statement.closing_epoch.header_hash),
             balances: balances.collect(),
             entries_page_token,
+            first_recovery_cut_ms: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The retirement file: what the other chains still need of a closed chain once its replicas are gone.
 //!
-//! `RETIREMENT_MAGIC`, the version byte, and one frame as in an export.
+//! `RETIREMENT_MAGIC`, the version byte, and one frame as in an export. A second frame may hold a checkpoint
+//! by which each exit that the file omits had been credited.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
@@ -9,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_client::Client;
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Amount, CertifiedEpoch, ChainId, ChainState, ClaimBundle, EpochHeader, ExecutedEpoch, Gap,
-    Height, NetworkId, NoSource, NullifierSet, Position, TokenId, WitnessError, encode,
+    Amount, CertifiedEpoch, ChainId, ChainState, Checkpoint, ClaimBundle, EpochHeader,
+    ExecutedEpoch, Gap, Height, NetworkId, NoSource, NullifierSet, Position, TokenId, WitnessError,
+    encode,
 };
 
 use crate::download::Download;
@@ -49,14 +51,17 @@ pub enum RetirementFileError {
 }
 
 impl RetirementFile {
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, listed_at: Option<&Checkpoint>) -> Vec<u8> {
         let mut writer =
             ExportWriter { output: [&RETIREMENT_MAGIC[..], &[RETIREMENT_VERSION]].concat() };
-        writer.write_frame(&encode(self)).expect("a frame is below 4 GiB");
+        for frame in [Some(encode(self)), listed_at.map(encode)].into_iter().flatten() {
+            writer.write_frame(&frame).expect("a frame is below 4 GiB");
+        }
         writer.output
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, RetirementFileError> {
+    /// Also returns the file's checkpoint, if it has one.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, Option<Checkpoint>), RetirementFileError> {
         let mut input = match bytes.strip_prefix(RETIREMENT_MAGIC) {
             Some([RETIREMENT_VERSION, input @ ..]) => input,
             Some([version, ..]) => return Err(RetirementFileError::UnsupportedVersion(*version)),
@@ -64,7 +69,11 @@ impl RetirementFile {
         };
         let frame = Frame::read(&mut input).expect("a read from memory cannot fail");
         let file = Frame::decode_value(frame).map_err(RetirementFileError::Frame)?;
-        input.is_empty().then_some(file).ok_or(RetirementFileError::TrailingBytes)
+        let listed_at = (!input.is_empty()).then(|| {
+            Frame::decode_value(Frame::read(&mut input).expect("a read from memory cannot fail"))
+        });
+        let listed_at = listed_at.transpose().map_err(RetirementFileError::Frame)?;
+        input.is_empty().then_some((file, listed_at)).ok_or(RetirementFileError::TrailingBytes)
     }
 
     /// Returns the nullifier set of a chain whose last header is `final_header`, if the file has it.
@@ -121,11 +130,20 @@ impl<'a> RetirementBuilder<'a> {
         self.state.get_header()
     }
 
-    /// The export must start at or before the next epoch.
-    pub async fn add_export(&mut self, input: impl Read) -> Result<(), ExportError> {
+    /// The export must start at or before the next epoch. Its epochs above `final_height` are ignored,
+    /// because a recovery has discarded them.
+    pub async fn add_export(
+        &mut self,
+        input: impl Read,
+        final_height: Height,
+    ) -> Result<(), ExportError> {
+        if self.get_header().height >= final_height {
+            return Ok(());
+        }
         let (mut reader, header) = ExportReader::open(input)?;
         header.check_start(self.get_header().height)?;
-        while let Some(epochs) = reader.read_epochs()? {
+        while let Some(mut epochs) = reader.read_epochs()? {
+            epochs.retain(|epoch| epoch.certificate.header.height <= final_height);
             self.add_epochs(&epochs).await?;
         }
         Ok(())

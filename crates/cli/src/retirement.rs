@@ -10,7 +10,9 @@ use buttonwood_client::{
     ApiError, Client, DESTINATION_TIMEOUT, ErrorCode, RefundTotals, RetryPolicy,
 };
 use buttonwood_deployment::{NetworkBackup, RegistryAdmin};
-use buttonwood_protocol::{ChainId, ClaimBundle, EpochHeader, FinalState, NullifierSet, Registry};
+use buttonwood_protocol::{
+    ChainId, Checkpoint, ClaimBundle, EpochHeader, FinalState, NullifierSet, Registry,
+};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -26,6 +28,8 @@ use crate::views::add_amount;
 
 const MAX_CONCURRENT_CHAINS: usize = 8;
 const MAX_CONCURRENT_CLAIMS: usize = 4;
+const VOID_FILE: &str = "the retirement file is from after a recovery's cut, so it may omit exits whose \
+    credits are void; write it again with `export-retirement`";
 
 #[derive(Subcommand)]
 pub enum RetirementCommand {
@@ -75,24 +79,40 @@ pub async fn run_command(
         RetirementCommand::Refund { retirement_file } => {
             let client = connect(options).await?;
             let registry = confirm_registry(&client).await?;
-            let file = read_file(&retirement_file, &registry)?;
+            let (file, listed_at) = read_file(&retirement_file, &registry)?;
             if !registry.is_chain_retired(file.header.chain) {
                 let message = format!("chain {} is not retired", file.header.chain);
                 return Err(Failure::from_code(ErrorCode::PreconditionFailed, message));
             }
-            settle_exits(&client, &file, json!({ "chain": file.header.chain.0 })).await
+            let report = json!({ "chain": file.header.chain.0 });
+            let report = settle_exits(&client, &file, report).await?;
+            if listed_at.is_some_and(|checkpoint| is_void(&checkpoint, &registry)) {
+                let failure =
+                    Failure::new(FailureClass::Incomplete, "REFUND_INCOMPLETE", VOID_FILE);
+                return Err(failure.with_partial_report(report));
+            }
+            Ok(report)
         }
     }
 }
 
-fn read_file(path: &Path, registry: &Registry) -> Result<RetirementFile, Failure> {
+fn read_file(
+    path: &Path,
+    registry: &Registry,
+) -> Result<(RetirementFile, Option<Checkpoint>), Failure> {
     let bytes = std::fs::read(path).with_action(format_args!("read {}", path.display()))?;
     let refuse = |cause| report_unusable_file(format!("{}: {cause}", path.display()));
-    let file = RetirementFile::decode(&bytes).map_err(|error| refuse(error.to_string()))?;
+    let (file, listed_at) =
+        RetirementFile::decode(&bytes).map_err(|error| refuse(error.to_string()))?;
     if file.network != registry.get_network() {
         return Err(refuse(format!("it is of network {}", file.network)));
     }
-    Ok(file)
+    Ok((file, listed_at))
+}
+
+/// Returns whether a recovery has discarded `checkpoint`.
+fn is_void(checkpoint: &Checkpoint, registry: &Registry) -> bool {
+    checkpoint.registry_version < registry.get_checkpoint_key(checkpoint.sequence).1
 }
 
 fn report_unusable_file(message: String) -> Failure {
@@ -134,10 +154,10 @@ fn open_export(path: &Path) -> Result<BufReader<File>, Failure> {
 
 async fn read_exports<'a>(
     client: &'a Client,
-    chain: ChainId,
+    final_header: &EpochHeader,
     paths: &[PathBuf],
 ) -> Result<RetirementBuilder<'a>, Failure> {
-    let mut exports = Vec::new();
+    let (chain, mut exports) = (final_header.chain, Vec::new());
     for path in paths {
         let (_, header) = ExportReader::open(open_export(path)?)?;
         if header.origin.chain_genesis.chain != chain {
@@ -150,7 +170,14 @@ async fn read_exports<'a>(
     let (_, first_header) = ExportReader::open(open_export(exports[0].1)?)?;
     let mut builder = RetirementBuilder::new(client, &first_header.origin)?;
     for (_, path) in exports {
-        builder.add_export(open_export(path)?).await?;
+        builder.add_export(open_export(path)?, final_header.height).await?;
+    }
+    let header = builder.get_header();
+    if header.height == final_header.height && header != final_header {
+        return Err(report_unusable_file(format!(
+            "the exports have another header at height {} than chain {chain}, so a recovery has discarded them",
+            header.height
+        )));
     }
     Ok(builder)
 }
@@ -174,7 +201,7 @@ async fn export_retirement(
     } else {
         let builder = match export_files {
             [] => RetirementBuilder::download(gap_client, client, chain).await?,
-            paths => read_exports(gap_client, chain, paths).await?,
+            paths => read_exports(gap_client, &header, paths).await?,
         };
         unanswered_chains.extend(builder.unanswered_chains.iter().map(|chain| chain.0));
         builder.finish()
@@ -186,7 +213,8 @@ async fn export_retirement(
             file.header.height
         ));
     }
-    let written = output.get_file().write_all(&file.encode());
+    let listed_at = client.get_network_status().await?.checkpoint.checkpoint;
+    let written = output.get_file().write_all(&file.encode(Some(&listed_at)));
     written.with_action(format_args!("write {}", path.display()))?;
     output.finish()?;
     let holdings = file.holdings.iter().map(|it| add_amount(json!({}), it.0, it.1, &registry));
@@ -205,20 +233,26 @@ fn refuse_retirement(message: String) -> Failure {
     Failure::new(FailureClass::Refused, "CHANGE_REFUSED", message)
 }
 
-/// A recovery keeps the retirement, and makes the chain's header in the backup its last.
-fn check_backup(directory: &Path, chain: ChainId, registry: &Registry) -> Result<(), Failure> {
+/// A recovery keeps the retirement, and makes the chain's header in the backup its last. It voids the credits
+/// after the cut, so the cut must follow `listed_at`, which is the retirement file's checkpoint.
+fn check_backup(
+    directory: &Path,
+    chain: ChainId,
+    listed_at: Option<Checkpoint>,
+    registry: &Registry,
+) -> Result<(), Failure> {
     let backup = NetworkBackup::open(directory, Some(registry.get_network()))
         .map_err(convert_backup_error)?;
     let cut = backup.get_cut();
-    let (_, key_version) = registry.get_checkpoint_key(cut.sequence);
-    if cut.registry_version >= key_version
+    if !is_void(cut, registry)
         && registry.is_chain_closed_since(chain, cut.registry_version)
+        && listed_at.is_none_or(|checkpoint| checkpoint.sequence < cut.sequence)
     {
         return Ok(());
     }
     Err(refuse_retirement(format!(
-        "the backup in {} precedes the closing of chain {chain}, or is void, so a recovery could strand \
-         its balances; run `deploy backup` now",
+        "the backup in {} precedes the closing of chain {chain} or its retirement file, or is void, so a \
+         recovery could strand its balances; run `deploy backup` now",
         directory.display()
     )))
 }
@@ -232,8 +266,12 @@ pub async fn retire_chain(
         arguments;
     admin.check_retirement(chain).map_err(Failure::from_admin_error)?;
     let (client, registry) = (connect(options).await?, admin.get_registry());
-    let file = retirement_file.map(|path| read_file(&path, registry)).transpose()?;
-    let is_retired = registry.is_chain_retired(chain);
+    let (file, listed_at) =
+        retirement_file.map(|path| read_file(&path, registry)).transpose()?.unzip();
+    let (listed_at, is_retired) = (listed_at.flatten(), registry.is_chain_retired(chain));
+    if listed_at.is_some_and(|checkpoint| is_void(&checkpoint, registry)) {
+        return Err(report_unusable_file(VOID_FILE.to_owned()));
+    }
     if let Some(file) = &file {
         if file.header.chain != chain {
             return Err(report_unusable_file(format!(
@@ -251,7 +289,7 @@ pub async fn retire_chain(
         }
     }
     if let Some(directory) = backup_directory.filter(|_| !is_retired) {
-        check_backup(&directory, chain, registry)?;
+        check_backup(&directory, chain, listed_at, registry)?;
     }
     admin.retire_chain(chain).await.map_err(Failure::from_admin_error)?;
     let report =

@@ -82,6 +82,7 @@ pub struct StatementReader {
     client: Client,
     chain: ChainId,
     statement: Statement,
+    first_recovery_cut_ms: Option<u64>,
     running: RunningBalances,
     /// Of the next page. Empty after the last.
     page_token: String,
@@ -117,16 +118,17 @@ impl Client {
                 let is_match = statement.from_ms == from_ms
                     && to_ms.map_or(statement.to_ms >= from_ms, |to_ms| to_ms == statement.to_ms);
                 check_match(is_match, "the period")?;
-                Ok((Some(statement), response.entries_page_token))
+                Ok((Some((statement, response.first_recovery_cut_ms)), response.entries_page_token))
             });
             let statement;
             (statement, page_token) = call.await?;
-            if let Some(statement) = statement {
+            if let Some((statement, first_recovery_cut_ms)) = statement {
                 return Ok(StatementReader {
                     client: self.clone(),
                     chain,
                     running: RunningBalances::new(scope, &statement),
                     statement,
+                    first_recovery_cut_ms,
                     page_token,
                     download: JoinSet::new(),
                     mismatch: None,
@@ -158,6 +160,11 @@ impl Client {
 impl StatementReader {
     pub fn get_statement(&self) -> &Statement {
         &self.statement
+    }
+
+    /// An entry that is booked after this time may have the `id` of one that a recovery has discarded.
+    pub fn get_first_recovery_cut_ms(&self) -> Option<u64> {
+        self.first_recovery_cut_ms
     }
 
     /// Returns the next lines, oldest first, which may be none. It returns `None` only once all lines

@@ -155,6 +155,7 @@ pub(crate) fn generate_spooled_files(
         fs::create_dir(&directory).with_path("create", &directory)?;
     }
     create_init_marker(root)?;
+    spec.object_store.iter().try_for_each(|store| store.record_credentials_directory(root))?;
     create_key_file(&root.join(layout::OPERATOR_KEY_FILE), &keys.operator)?;
     create_key_file(&root.join(layout::OPERATOR_CREDENTIAL_FILE), &operator_credential)?;
     if let Some(key) = token_authority_key {

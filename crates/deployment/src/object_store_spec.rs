@@ -1,17 +1,22 @@
 //! [`ObjectStoreSpec`]: the network's object store, with a prefix and a credential for each group and the archiver.
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
 use buttonwood_protocol::{ChainId, GroupId, NodeId};
 use serde::Deserialize;
 
-use crate::error::refuse_spec;
-use crate::files::{SECRET_MODE, is_file_present, read_toml_file, replace_file};
+use crate::error::{IoContext, refuse_spec};
+use crate::files::{PUBLIC_MODE, SECRET_MODE, is_file_present, read_toml_file, replace_file};
 use crate::layout::OBJECT_STORE_CREDENTIAL_FILE;
 use crate::object_store::{ObjectStoreConfig, S3Credential, S3Location, read_credential_file};
-use crate::{ConfigError, ConfigErrorCode, DeploymentError};
+use crate::{ConfigError, ConfigErrorCode, Deployment, DeploymentError};
+
+/// Holds the absolute path of the topology's `credentials_directory`.
+const CREDENTIALS_DIRECTORY_FILE: &str = "operator/credentials-directory";
 
 /// A topology's `object_store` table.
 #[derive(Deserialize)]
@@ -30,6 +35,8 @@ pub struct ObjectStoreSpec {
     location: S3Location,
     /// By the name of a group, or of the archiver.
     credentials: BTreeMap<String, S3Credential>,
+    /// The absolute path from which they were read.
+    credentials_directory: Option<PathBuf>,
 }
 
 impl fmt::Debug for ObjectStoreSpec {
@@ -64,7 +71,9 @@ impl ObjectStoreTable {
         let archiver = NodeId::Archiver.to_string();
         let has_archiver = is_file_present(&directory.join(format!("{archiver}.toml")))?;
         let credentials = owners.chain(has_archiver.then_some(archiver)).map(read_credential);
-        Ok(ObjectStoreSpec { location, credentials: credentials.collect::<Result<_, _>>()? })
+        let credentials = credentials.collect::<Result<_, _>>()?;
+        let credentials_directory = std::path::absolute(&directory).ok();
+        Ok(ObjectStoreSpec { location, credentials, credentials_directory })
     }
 }
 
@@ -76,7 +85,8 @@ fn get_owner(node: NodeId) -> String {
 impl ObjectStoreSpec {
     /// Returns a store that no replica uses.
     pub fn for_archiver(location: S3Location, credential: S3Credential) -> Self {
-        Self { location, credentials: BTreeMap::from([(get_owner(NodeId::Archiver), credential)]) }
+        let credentials = BTreeMap::from([(get_owner(NodeId::Archiver), credential)]);
+        Self { location, credentials, credentials_directory: None }
     }
 
     pub fn has_archiver(&self) -> bool {
@@ -120,7 +130,43 @@ impl ObjectStoreSpec {
         directory: &Path,
     ) -> Result<(), DeploymentError> {
         let Some(credential) = self.get_credential(node) else { return Ok(()) };
-        let text = toml::to_string(credential).map_err(refuse_spec)?;
-        replace_file(&directory.join(OBJECT_STORE_CREDENTIAL_FILE), text.as_bytes(), SECRET_MODE)
+        write_credential_file(&directory.join(OBJECT_STORE_CREDENTIAL_FILE), credential)
+    }
+
+    /// Lets the deployment at `root` find renewed credentials.
+    pub(crate) fn record_credentials_directory(&self, root: &Path) -> Result<(), DeploymentError> {
+        let Some(directory) = &self.credentials_directory else { return Ok(()) };
+        let path = root.join(CREDENTIALS_DIRECTORY_FILE);
+        replace_file(&path, directory.as_os_str().as_bytes(), PUBLIC_MODE)
+    }
+}
+
+fn write_credential_file(path: &Path, credential: &S3Credential) -> Result<(), DeploymentError> {
+    replace_file(path, toml::to_string(credential).map_err(refuse_spec)?.as_bytes(), SECRET_MODE)
+}
+
+impl Deployment {
+    /// Replaces each node's copy of a credential that has since been renewed in `credentials_directory`.
+    /// A file that is absent, or is being written, leaves the copy as it is.
+    pub(crate) fn renew_store_credentials(&self) -> Result<(), DeploymentError> {
+        let record_path = self.get_root().join(CREDENTIALS_DIRECTORY_FILE);
+        if !is_file_present(&record_path)? {
+            return Ok(());
+        }
+        let directory = OsString::from_vec(fs::read(&record_path).with_path("read", &record_path)?);
+        for node in self.map_nodes_to_hosts().into_keys() {
+            let source = Path::new(&directory).join(format!("{}.toml", get_owner(node)));
+            let copy = self.get_node_directory(node).join(OBJECT_STORE_CREDENTIAL_FILE);
+            let [renewed_at, copied_at] =
+                [&source, &copy].map(|path| fs::metadata(path).and_then(|it| it.modified()).ok());
+            if copied_at.is_some()
+                && renewed_at >= copied_at
+                && let Ok(credential) = read_credential_file(&source)
+                && read_credential_file(&copy).ok().as_ref() != Some(&credential)
+            {
+                write_credential_file(&copy, &credential)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -51,7 +51,16 @@ impl Gateway {
         let mut balances = progress.statement.balances.values();
         let has_entries = balances.any(|it| it.debit_count > 0 || it.credit_count > 0);
         let entries = progress.period_entries.filter(|_| has_entries).map(|range| (scope, range));
-        Ok(proto::GetStatementResponse::new(&progress.statement, format_page_token(entries)))
+        // A recovery rotates the aggregator's key. Without one, a statement needs no aggregator.
+        let mut first_loss = None;
+        if has_entries && self.backend.get_registry().get_aggregator_key().1.0 > 0 {
+            let fetch_loss = async { self.backend.fetch_first_loss().await };
+            first_loss = self.loss_fetches.run_fetch(fetch_loss).await?;
+        }
+        Ok(proto::GetStatementResponse {
+            first_recovery_cut_ms: first_loss.map(|loss| loss.cut_time_ms),
+            ..proto::GetStatementResponse::new(&progress.statement, format_page_token(entries))
+        })
     }
 
     pub async fn list_statement_entries(

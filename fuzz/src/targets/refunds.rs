@@ -74,7 +74,7 @@ pub fn run_input(input: &[u8]) -> bool {
     assert!(refunds.flat_map(Refund::iterate_exits).all(|exit| unclaimed_exits.contains(&exit)));
     assert!(RetirementFile::decode(input).is_err());
     let nullifiers = decode_canonical::<RetirementFile>(input).and_then(|file| {
-        assert_eq!(RetirementFile::decode(&file.encode()).ok().as_ref(), Some(&file));
+        assert_eq!(RetirementFile::decode(&file.encode(None)).ok(), Some((file.clone(), None)));
         file.open_nullifiers(&file.header)
     });
     proof.is_some()

@@ -28,7 +28,7 @@ const NO_CURRENCY: &str = "XXX";
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 
 /// Returns an identifier of 32 characters. The schema allows 34 or 35, which is less than an address.
-fn derive_identifier(parts: &[u8]) -> String {
+pub(super) fn derive_identifier(parts: &[u8]) -> String {
     hex::encode(&digest(&SHA256, parts).as_ref()[..16])
 }
 
@@ -92,7 +92,7 @@ impl Account {
 
     /// Returns the `Stmt` element up to its entries.
     fn format_head(&self, context: StatementContext, created_at: &str) -> Result<String, Failure> {
-        let StatementContext { chain, scope, statement, registry } = context;
+        let StatementContext { chain, scope, statement, registry, .. } = context;
         let Self { name, currency, balance, .. } = self;
         let key = (registry.get_network(), chain, scope.wallet, self.token, self.decimals);
         let account_id = derive_identifier(&encode(&key));
@@ -120,8 +120,9 @@ impl Account {
     fn add_entry(
         &mut self,
         StatementLine { entry, side, .. }: &StatementLine,
+        id: &str,
     ) -> Result<(), Failure> {
-        let (amount, id) = (self.format_amount(entry.amount)?, entry.id.0);
+        let amount = self.format_amount(entry.amount)?;
         let (suffix, indicator) = match side {
             Side::Debit => ('D', "DBIT"),
             Side::Credit => ('C', "CRDT"),
@@ -206,7 +207,7 @@ impl<W: Write> StatementWriter for CamtWriter<'_, W> {
         let account = self.accounts.get_mut(&Some(line.entry.token));
         let account = account.expect("the reader has found the line's token among the balances");
         let previous_bytes = account.buffer.len();
-        account.add_entry(line)?;
+        account.add_entry(line, &self.context.format_entry_id(&line.entry))?;
         self.buffered_bytes += account.buffer.len() - previous_bytes;
         if self.buffered_bytes >= MAX_BUFFERED_BYTES {
             self.spool_buffers().with_action(WRITE_ACTION)?;
@@ -216,7 +217,7 @@ impl<W: Write> StatementWriter for CamtWriter<'_, W> {
 
     fn finish(self) -> Result<(), Failure> {
         let Self { context, accounts, mut spool, mut output, .. } = self;
-        let StatementContext { chain, scope, statement, registry } = context;
+        let StatementContext { chain, scope, statement, registry, .. } = context;
         let now_ms = Host::real().get_unix_time_ms();
         let period = (statement.from_ms, statement.to_ms);
         let id =

@@ -9,11 +9,12 @@ use std::io::{self, BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use buttonwood_client::ErrorCode;
+use buttonwood_client::messages::listing::HistoryEntry;
 use buttonwood_client::statement::{
     Statement, StatementLine, StatementQuery, StatementReader, StatementScope,
 };
 use buttonwood_input::parse_token;
-use buttonwood_protocol::{Address, ChainId, Height, Registry};
+use buttonwood_protocol::{Address, ChainId, Height, Registry, encode};
 use buttonwood_runtime::Host;
 use clap::{Args, ValueEnum};
 use serde_json::json;
@@ -26,6 +27,8 @@ use crate::connection::{confirm_registry, connect};
 use crate::failure::{Failure, IoContext};
 use crate::output::{OutputFile, Printer};
 
+/// With 20 digits of the id, a hyphen and the side, they fit the 35 characters of `AcctSvcrRef`.
+const ENTRY_HASH_DIGITS: usize = 12;
 const BUFFER_BYTES: usize = 1 << 20;
 const WRITE_ACTION: &str = "write the statement";
 
@@ -72,6 +75,20 @@ struct StatementContext<'a> {
     scope: StatementScope,
     statement: &'a Statement,
     registry: &'a Registry,
+    first_recovery_cut_ms: Option<u64>,
+}
+
+impl StatementContext<'_> {
+    /// A recovery uses heights again, so a later entry's id also has a hash of its payment and time.
+    /// Earlier ids stay as they were imported.
+    fn format_entry_id(self, entry: &HistoryEntry) -> String {
+        let HistoryEntry { id, booked_at_ms, sender, recipient, transfer_id, amount, .. } = entry;
+        if self.first_recovery_cut_ms.is_none_or(|time_ms| *booked_at_ms <= time_ms) {
+            return id.0.to_string();
+        }
+        let payment = encode(&(booked_at_ms, sender, recipient, transfer_id, amount));
+        format!("{}-{}", id.0, &camt::derive_identifier(&payment)[..ENTRY_HASH_DIGITS])
+    }
 }
 
 /// Writes one format. The lines come oldest first.
@@ -133,7 +150,8 @@ pub async fn run_command(
         reader = client.get_statement(StatementQuery { from_ms: 0, ..query }).await?;
     }
     let statement = &reader.get_statement().clone();
-    let context = StatementContext { chain, scope, statement, registry };
+    let first_recovery_cut_ms = reader.get_first_recovery_cut_ms();
+    let context = StatementContext { chain, scope, statement, registry, first_recovery_cut_ms };
 
     let mut file = match &output {
         Some(output) => output.get_file().try_clone().with_action(WRITE_ACTION)?,

@@ -70,7 +70,7 @@ impl StatementContext<'_> {
             counterparty.to_string().into(),
             entry.transfer_id.to_string().into(),
             entry.exit.map(|(position, _)| position.to_string()).into(),
-            entry.id.0.to_string().into(),
+            self.format_entry_id(entry).into(),
             entry.reference.as_ref().map(Reference::as_str).into(),
             entry.terms.get_origin().map(|(position, _)| position.to_string()).into(),
             entry.terms.get_origin().map(|(_, reason)| reason.get_name()).into(),
@@ -100,7 +100,7 @@ impl StatementContext<'_> {
 
 /// Returns all of a statement but its lines.
 pub fn describe_statement(context: StatementContext) -> Value {
-    let StatementContext { chain, scope, statement, registry } = context;
+    let StatementContext { chain, scope, statement, registry, .. } = context;
     let balances = statement.balances.iter().map(|(&token, balance)| {
         let mut view = add_token(json!({}), token, registry);
         for (name, amount) in [("opening", balance.opening), ("closing", balance.closing)] {

@@ -1,5 +1,5 @@
 //! Assembles a network's backup at the newest cut that backups, the log archive and surviving disks
-//! hold together. It changes nothing but its output, so it can be interrupted and repeated.
+//! hold together. It changes nothing but its output and renewed credentials, so it can be interrupted and repeated.
 //!
 //! Each chain's copies are replayed to learn their headers. The aggregator's log is then replayed, and
 //! ended at the last checkpoint whose headers they hold: a longer one would halt a chain for good.
@@ -92,6 +92,7 @@ impl Deployment {
         options: &AssemblyOptions,
     ) -> Result<AssemblyReport, BackupError> {
         let partial = PartialDirectory::create(directory)?;
+        self.renew_store_credentials()?;
         let mut assembly = Assembly {
             deployment: self,
             options,
@@ -149,9 +150,11 @@ impl Assembly<'_> {
             for copy in aggregator_copies {
                 self.replay_aggregator(copy).await?;
             }
-            // A member's disks are its own affair, so no member holds the cut back.
+            // A member's disks are its own affair, so no member holds the cut back. Nor does a retired chain.
             let chosen_index = select_cut(&self.choices, |chain| {
-                !self.own_chains.contains(&chain) || !self.chain_copies.contains_key(&chain)
+                !self.own_chains.contains(&chain)
+                    || self.registry.is_chain_retired(chain)
+                    || !self.chain_copies.contains_key(&chain)
             });
             let has_archived_choice =
                 self.choice_copies.iter().zip(&self.choices).any(|(copy, it)| {
@@ -320,7 +323,10 @@ impl Assembly<'_> {
                         if !choice.lacking_chains.contains(&chain) {
                             retried_headers.insert(group, header);
                         }
-                        if self.own_chains.contains(&chain) {
+                        let is_retired = [&self.registry, &cut.registry]
+                            .iter()
+                            .any(|it| it.is_chain_retired(chain));
+                        if self.own_chains.contains(&chain) && !is_retired {
                             manifest.failures.insert(chain, cause);
                         }
                     }

@@ -63,6 +63,7 @@ impl Deployment {
         skips_unreadable_objects: bool,
     ) -> Result<Vec<String>, BackupError> {
         check_is_new(path)?;
+        self.renew_store_credentials()?;
         let mut copies = CopySet::create(self.get_network_id(), get_parent(path))?;
         copies.open_archive(self, skips_unreadable_objects).await?;
         let copy =

@@ -254,6 +254,9 @@ impl Application<'_> {
     /// Restarts the changed nodes of one host at a time, and only while every group is complete.
     async fn change_settings(&mut self) -> Result<(), DeploymentError> {
         let deployment = self.editor.deployment.clone();
+        if let Some(store) = &self.plan.settings.object_store {
+            store.record_credentials_directory(deployment.get_root())?;
+        }
         for host in deployment.list_hosts() {
             let mut configs = Vec::new();
             for node in deployment.list_host_nodes(&host)? {

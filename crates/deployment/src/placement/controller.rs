@@ -135,6 +135,7 @@ impl Controller<'_> {
             let _lock = editor.lock_deployment()?;
             editor.complete_switches()?;
         }
+        editor.deployment.renew_store_credentials()?;
         editor.publish_bundles(&[])?;
         let (deployment, placement) = &editor.unlock();
         let operator = Operator::new(deployment)?;

@@ -37,6 +37,7 @@ fn read_prefix(path: &Path, max_bytes: u64) -> Result<Vec<u8>, ConfigError> {
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| file.take(max_bytes).read_to_end(&mut bytes))
+        .inspect_err(buttonwood_runtime::record_io_failure)
         .map_err(|error| ConfigError::new(ConfigErrorCode::Unreadable, path, error))?;
     Ok(bytes)
 }
