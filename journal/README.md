@@ -240,6 +240,7 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [A86, H113 and H114: one member fails an answer about all chains](bugs/A86-H113-H114-member-fails-shared-answers.md)
 - [A88: an export named a reopened chain nowhere](bugs/A88-export-omits-reopened-chain.md)
 - [A89: `reconcile` balanced without the export of a chain that had run](bugs/A89-reconcile-trusts-stale-marker.md)
+- [A203: after a recovery, new payments got other payments' statement ids](bugs/A203-statement-entry-id-reused.md)
 - [F1: an error read as an empty answer](bugs/F1-errors-read-as-empty.md)
 - [F3, F5 to F8 and F11: wrong answers of release 0.3.0](bugs/F3-F11-wrong-answers.md)
 - [F15 to F21: refusals, crashes and delays of release 0.3.0](bugs/F15-F21-delays-and-refusals.md)
@@ -324,6 +325,7 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H133: a surviving disk holds no complete cut](bugs/H133-surviving-disk-lacks-cut.md)
 - [H134 and H141: two tests with little margin](bugs/H134-H141-tests-with-little-margin.md)
 - [H200: a chain that was rebuilt from exports panicked at every sequencer](bugs/H200-rebuilt-chain-panics.md)
+- [H212: a renewed store credential was reverted, and a recovery used the expired one](bugs/H212-store-credential-has-two-copies.md)
 - [H213: `rebuild` could not reach an aggregator that had moved](bugs/H213-rebuild-ignores-learned-addresses.md)
 - [H214: `rebuild` called an object missing that the store had](bugs/H214-rebuild-ignores-object-store.md)
 - [A move discarded the end of a replica's log](bugs/L1-move-discards-log-tail.md)
@@ -362,6 +364,9 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [L36: a backup took a chain from one lagging replica, and exited 0](bugs/L36-backup-from-lagging-minority.md)
 - [L203: one 503 from the store gave an older cut](bugs/L203-unavailable-object-counts-as-damage.md)
 - [L207: a full output disk gave an older cut](bugs/L207-full-disk-counts-as-damage.md)
+- [L211: a retired chain that was gone moved every later recovery back](bugs/L211-retired-chain-holds-cut-back.md)
+- [L212: `export-retirement` refused exports that ran past a recovery's cut](bugs/L212-retirement-exports-past-cut.md)
+- [L213: a retirement file that was newer than the backup lost swept balances](bugs/L213-retirement-file-newer-than-backup.md)
 - [A chain whose replicas were restored in turn halts one epoch short](bugs/R3-replicas-restored-in-turn.md)
 - [R4 to R7: checks that were loosened, or could not see a failure](bugs/R4-R7-loosened-checks.md)
 - [A lost object was found only by chance](bugs/R9-lost-objects.md)
