@@ -107,6 +107,10 @@ impl FrameBuffer {
         self.consumed_bytes == self.bytes.len() && self.discarded_bytes == 0
     }
 
+    pub fn get_capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     pub fn append_bytes(&mut self, bytes: &[u8]) {
         self.bytes.drain(..std::mem::take(&mut self.consumed_bytes));
         let skipped_bytes = self.discarded_bytes.min(bytes.len());

@@ -22,6 +22,7 @@ mod liveness;
 mod next_version;
 mod progress;
 mod read_ahead;
+mod receive_budget;
 mod rpc_client;
 mod rpc_server;
 mod send_queue;
