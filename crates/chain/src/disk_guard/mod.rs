@@ -52,8 +52,8 @@ impl Service for DiskPressureService {
     /// The client's report, which returns with the server's counts. `None` asks for the server's report.
     type Request = Option<DiskReport>;
     type Response = Option<DiskReport>;
-    /// A source takes 12 bytes.
-    const MAX_REQUEST_BYTES: usize = 256 << 10;
+    /// A source takes 32 bytes.
+    const MAX_REQUEST_BYTES: usize = 768 << 10;
     const MAX_RESPONSE_BYTES: usize = Self::MAX_REQUEST_BYTES;
 
     fn is_allowed(client: NodeId, server: NodeId) -> bool {
@@ -259,7 +259,15 @@ async fn watch_disk(chain: &Chain, data_path: PathBuf) {
 /// Returns `None` for an unreadable file too. That allows one more eighth of what is available.
 async fn read_baseline(host: &Host, path: &Path) -> Option<StoredBaseline> {
     let (file_system, path) = (host.get_file_system().clone(), path.to_owned());
-    decode(&host.run_blocking(move || file_system.read_file(&path)).await.ok()??).ok()
+    decode_baseline(&host.run_blocking(move || file_system.read_file(&path)).await.ok()??)
+}
+
+fn decode_baseline(bytes: &[u8]) -> Option<StoredBaseline> {
+    decode(bytes).ok().or_else(|| {
+        // Up to format version 4, one `u64` for all sources stood in place of the map of flushed claims.
+        let (fields, _) = bytes.split_last_chunk::<{ size_of::<u64>() }>()?;
+        decode(&[fields, &encode(&0_u32)].concat()).ok()
+    })
 }
 
 async fn write_baseline(
@@ -273,4 +281,18 @@ async fn write_baseline(
         None => file_system.remove_if_present(&path),
     };
     host.run_blocking(write).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn baseline_of_format_version_4_keeps_its_counts() {
+        let (baseline, baseline_id) = ((1_000_u64, 0_u64, false), (1_000_u64, 0_u64));
+        let used_counts = vec![(ChainId(1), 500_u64)];
+        let budget = (baseline_id, 800_u64, 300_u64, used_counts, Some(7_u64), 500_u64);
+        let (_, budget) = decode_baseline(&encode(&(baseline, budget))).unwrap();
+        assert!(budget.is_exceeded_by(ChainId(1)));
+    }
 }

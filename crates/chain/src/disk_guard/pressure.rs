@@ -22,6 +22,8 @@ const MAX_CHECK_INTERVAL_SECONDS: u64 = 30;
 const STORED_CLAIM_BYTES: u64 = 128;
 /// A replica flushes early once that estimate accounts for this share of its allowance.
 const UNFLUSHED_DIVISOR: u64 = 8;
+/// Beyond this many samples between two flushes, each replaces the last.
+const MAX_SAMPLE_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DiskPressure {
@@ -87,7 +89,7 @@ impl GrowthBaseline {
             remaining_count: remaining_bytes / STORED_CLAIM_BYTES,
             used_counts: BTreeMap::new(),
             counted_index: None,
-            flushed_count: 0,
+            flushed: BTreeMap::new(),
         }
     }
 
@@ -106,8 +108,16 @@ pub struct ClaimBudget {
     used_counts: BTreeMap<ChainId, u64>,
     /// No claim in `used_counts` has a higher log index.
     counted_index: Option<u64>,
-    /// How many of the claims in `used_counts` the replica has flushed.
-    flushed_count: u64,
+    /// Only the replica of this budget changes it.
+    flushed: BTreeMap<ChainId, FlushedClaims>,
+}
+
+/// Those of one source's claims in [`ClaimBudget::used_counts`] that the replica has flushed.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct FlushedClaims {
+    claim_count: u64,
+    /// Their share of the measured growth, in claims of the estimated size. At most `claim_count`.
+    charged_count: u64,
 }
 
 impl ClaimBudget {
@@ -116,11 +126,14 @@ impl ClaimBudget {
         *self.used_counts.entry(source).or_default() += 1;
     }
 
-    /// Only the sequencer adds to the counts, so the higher of two is the later.
+    /// Only the sequencer adds to the counts, so the higher of two is the later. `other` is not later in
+    /// what has been flushed.
     pub fn merge_counts(&mut self, other: &Self) {
         if self.baseline_id == other.baseline_id {
             self.counted_index = self.counted_index.max(other.counted_index);
-            self.flushed_count = self.flushed_count.max(other.flushed_count);
+            if self.flushed.is_empty() {
+                self.flushed.clone_from(&other.flushed);
+            }
             for (source, count) in &other.used_counts {
                 let used_count = self.used_counts.entry(*source).or_default();
                 *used_count = (*used_count).max(*count);
@@ -131,36 +144,69 @@ impl ClaimBudget {
     /// Returns whether `source` has used more than is left. So each leaves a share to the others and to
     /// the chain's own users.
     pub fn is_exceeded_by(&self, source: ChainId) -> bool {
-        let Some(&source_count) = self.used_counts.get(&source) else { return false };
-        // Flushed claims are charged at most the measured growth, and the others the estimate.
+        self.compute_charge(source) > self.count_unused()
+    }
+
+    /// Flushed claims are charged their share of the measured growth, and the others the estimate.
+    fn compute_charge(&self, source: ChainId) -> u64 {
+        let flushed = self.flushed.get(&source).copied().unwrap_or_default();
+        let used_count = self.used_counts.get(&source).copied().unwrap_or(0);
+        flushed.charged_count + used_count.saturating_sub(flushed.claim_count)
+    }
+
+    fn count_unused(&self) -> u64 {
+        let charged_count = self.count_unflushed() + self.sum_flushed(|it| it.charged_count);
+        self.remaining_count.min(self.total_count.saturating_sub(charged_count))
+    }
+
+    /// Splits the growth that no claim is charged yet among the claims that `flushed_counts` add. If the
+    /// replica has shrunk instead, as by a move to the object store, it lowers every charge in proportion.
+    fn charge_growth(&mut self, flushed_counts: &BTreeMap<ChainId, u64>) {
+        let scale = |count: u64, numerator: u64, denominator: u64| match numerator < denominator {
+            true => (u128::from(count) * u128::from(numerator) / u128::from(denominator)) as u64,
+            false => count,
+        };
         let growth_count = self.total_count.saturating_sub(self.remaining_count);
-        let claim_count = self.count_claims();
-        let charged_count =
-            claim_count.saturating_sub(self.flushed_count.saturating_sub(growth_count));
-        let unused_count = self.remaining_count.min(self.total_count.saturating_sub(charged_count));
-        // The measurement does not tell the sources apart, so each may have caused all of it.
-        source_count.min(charged_count) > unused_count
+        let charged_count = self.sum_flushed(|it| it.charged_count);
+        for flushed in self.flushed.values_mut() {
+            flushed.charged_count = scale(flushed.charged_count, growth_count, charged_count);
+        }
+        let new_counts = Vec::from_iter(flushed_counts.iter().map(|(source, count)| {
+            (*source, count.saturating_sub(self.flushed.get(source).map_or(0, |it| it.claim_count)))
+        }));
+        let new_sum = new_counts.iter().map(|(_, count)| count).sum();
+        for (source, new_count) in new_counts {
+            let flushed = self.flushed.entry(source).or_default();
+            flushed.claim_count += new_count;
+            flushed.charged_count +=
+                scale(new_count, growth_count.saturating_sub(charged_count), new_sum);
+        }
     }
 
     /// A stopped source adds no entries, so the regular flush that measures its claims may be far off.
     pub fn needs_flush(&self) -> bool {
-        let unflushed_count = self.count_claims().saturating_sub(self.flushed_count);
-        let is_any_stopped = || self.used_counts.keys().any(|source| self.is_exceeded_by(*source));
+        let (unflushed_count, unused_count) = (self.count_unflushed(), self.count_unused());
+        let is_any_stopped =
+            || self.used_counts.keys().any(|source| self.compute_charge(*source) > unused_count);
         unflushed_count > self.total_count / UNFLUSHED_DIVISOR
             || unflushed_count > 0 && is_any_stopped()
     }
 
-    fn count_claims(&self) -> u64 {
-        self.used_counts.values().sum()
+    fn count_unflushed(&self) -> u64 {
+        self.used_counts.values().sum::<u64>().saturating_sub(self.sum_flushed(|it| it.claim_count))
+    }
+
+    fn sum_flushed(&self, get_count: impl Fn(&FlushedClaims) -> u64) -> u64 {
+        self.flushed.values().map(get_count).sum()
     }
 }
 
-/// Determines how many of a budget's claims its replica has flushed.
+/// Determines which of a budget's claims its replica has flushed.
 #[derive(Default)]
 pub struct FlushTracker {
     baseline_id: (u64, u64),
-    /// Earlier values of the budget's `counted_index` and claim count that no flush covers yet.
-    samples: VecDeque<(Option<u64>, u64)>,
+    /// Earlier values of the budget's `counted_index` and `used_counts` that no flush covers yet.
+    samples: VecDeque<(Option<u64>, BTreeMap<ChainId, u64>)>,
 }
 
 impl FlushTracker {
@@ -169,12 +215,16 @@ impl FlushTracker {
         if std::mem::replace(&mut self.baseline_id, budget.baseline_id) != budget.baseline_id {
             self.samples.clear();
         }
-        self.samples.pop_back_if(|(index, _)| *index == budget.counted_index);
-        self.samples.push_back((budget.counted_index, budget.count_claims()));
-        while let Some((_, count)) = self.samples.pop_front_if(|(index, _)| *index <= flushed_index)
+        let is_full = self.samples.len() >= MAX_SAMPLE_COUNT;
+        self.samples.pop_back_if(|(index, _)| is_full || *index == budget.counted_index);
+        self.samples.push_back((budget.counted_index, budget.used_counts.clone()));
+        let mut flushed_counts = BTreeMap::new();
+        while let Some((_, counts)) =
+            self.samples.pop_front_if(|(index, _)| *index <= flushed_index)
         {
-            budget.flushed_count = budget.flushed_count.max(count);
+            flushed_counts = counts;
         }
+        budget.charge_growth(&flushed_counts);
     }
 }
 
@@ -262,38 +312,44 @@ mod tests {
         }
     }
 
-    /// Source 1's claims take no space, and source 2's then take 500 of an allowance for 800.
-    fn build_budget_after_spam() -> ClaimBudget {
+    /// Returns whether sources 1 and 2 are stopped, with an allowance for 800 claims. Each row is one flush:
+    /// the claim counts of both sources, and the replica's size after it.
+    fn list_stopped_sources(flushes: &[([u64; 2], u64)]) -> [bool; 2] {
         let space =
             DiskSpace { size_bytes: 10_000_000, available_bytes: 800 * STORED_CLAIM_BYTES * 8 };
         let mut baseline = None;
         GrowthBaseline::assess_disk(&mut baseline, space, 0);
         let (mut tracker, mut budget) =
             (FlushTracker::default(), baseline.unwrap().compute_claim_budget(space, 0));
-        // Each row is one flush: its source, its claim count and the replica's size after it.
-        for (source, claim_count, size_count) in [(1, 5000, 0), (2, 500, 500)] {
-            (0..claim_count)
-                .for_each(|_| budget.record_claim(ChainId(source), Some(source.into())));
+        let sources = [ChainId(1), ChainId(2)];
+        for (log_index, (claim_counts, size_count)) in (1..).zip(flushes) {
+            for (source, claim_count) in sources.into_iter().zip(claim_counts) {
+                (0..*claim_count).for_each(|_| budget.record_claim(source, Some(log_index)));
+            }
             let mut flushed =
                 baseline.unwrap().compute_claim_budget(space, size_count * STORED_CLAIM_BYTES);
             flushed.merge_counts(&budget);
-            tracker.update_budget(&mut flushed, Some(source.into()));
+            tracker.update_budget(&mut flushed, Some(log_index));
+            // A peer returns the previous report.
+            flushed.merge_counts(&budget);
             budget = flushed;
         }
-        budget
+        sources.map(|source| budget.is_exceeded_by(source))
     }
 
     #[test]
-    fn another_sources_earlier_claims_do_not_hide_spam() {
-        assert!(build_budget_after_spam().is_exceeded_by(ChainId(2)));
-    }
-
-    /// Expected failure. Delete `should_panic` with the fix.
-    #[test]
-    #[should_panic(expected = "the source whose claims took no space is stopped")]
-    fn known_issue_s22_growth_is_charged_to_the_source_that_caused_it() {
-        let is_stopped = build_budget_after_spam().is_exceeded_by(ChainId(1));
-        assert!(!is_stopped, "the source whose claims took no space is stopped");
+    fn growth_is_charged_to_the_source_that_caused_it() {
+        for (flushes, expected) in [
+            (&[([5_000, 0], 0), ([0, 500], 500)][..], [false, true]),
+            (&[([5_000, 0], 0), ([10, 500], 510)], [false, true]),
+            (&[([0, 500], 500), ([5_000, 0], 500)], [false, true]),
+            // The object store takes the first source's claims off the disk.
+            (&[([500, 0], 500)], [true, false]),
+            (&[([500, 0], 500), ([0, 0], 20), ([0, 500], 520)], [false, true]),
+            (&[([300, 300], 600)], [true, true]),
+        ] {
+            assert_eq!(list_stopped_sources(flushes), expected, "{flushes:?}");
+        }
     }
 
     #[test]
