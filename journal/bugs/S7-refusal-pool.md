@@ -18,3 +18,11 @@ These were weighed by reading, and none was built. A funded party can make any n
 | A share for each wallet, or by balance | The same funds can pass through any number of wallets |
 | Summarizing evicted records by bucket, as after a recovery | A record for 100 years would then hold back the valid transfers of its bucket |
 | Keeping further records only on disk | It would work, since a funded wallet can already add ids for ever. It needs a look-up for every operation, and changes to expiry, rewinds and backups. A mistake there breaks P7, whereas a full pool only gives retriable errors. |
+
+## A third pool
+
+Signings that are valid for over a week now have a pool of their own. So a flood holds back any shorter signing for at most a week, instead of 100 years, and `--funded` passes. With `--medium-lived`, the flood shares the honest overdraft's pool, and the bug still shows.
+
+Recording no refusal beyond a week would give the same bound without a further pool. But a program that signs without an expiry would then never get a final error, also without a flood.
+
+**Cost.** Up to 23 MB more in a sequencer, by calculation. **Test.** `full_long_lived_pool_stays_full_after_a_failover_and_spares_the_other_pools`.

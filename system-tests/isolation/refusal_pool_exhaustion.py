@@ -2,7 +2,7 @@
 
 By default the long-lived pool is filled with records that never expire. `--short-lived` fills the pool of the SDKs' default
 lifetime. `--clients N` limits the source addresses. `--local` uses connections from 127.0.0.1 alone. `--control` fills nothing.
-`--funded` signs the flood with a funded wallet.
+`--funded` signs the flood with a funded wallet. `--medium-lived` signs it for six days, so it shares the honest overdraft's pool.
 """
 
 import argparse
@@ -54,6 +54,8 @@ def test_refusal_pool_exhaustion(network: Deployment) -> Verdict:
     parser.add_argument("--control", action="store_true")
     options = parser.parse_known_args()[0]
     flood_lifetime_ms, honest_lifetime_ms = (3_500_000, 300_000) if options.short_lived else (CENTURY_MS, 7_200_000)
+    if "--medium-lived" in sys.argv:
+        flood_lifetime_ms = 6 * 86_400_000
     network.create(initial_balance=LARGE_BALANCE)
 
     def send_overdraft():

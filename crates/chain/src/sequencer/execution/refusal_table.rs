@@ -12,10 +12,13 @@ use foldhash::HashMap;
 use crate::state::tables::OperationKey;
 use crate::state::{Refusal, RefusalChanges, compute_refusal_bucket};
 
-/// A record that lives longer than this counts toward the long-lived pool.
+/// A record counts toward a pool by its lifetime. So a flood holds back only signings of a similar
+/// lifetime, and those within a limit below for no longer than that.
 const MAX_SHORT_LIFETIME_MS: u64 = 3_600_000;
+const MAX_MEDIUM_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
 /// A record takes about 150 bytes of the sequencer's memory.
 const MAX_SHORT_LIVED_RECORDS: usize = 500_000;
+const MAX_MEDIUM_LIVED_RECORDS: usize = 100_000;
 const MAX_LONG_LIVED_RECORDS: usize = 100_000;
 /// Each pool has this many more for funded senders, which keys without funds cannot take.
 const RESERVED_RECORDS: usize = 50_000;
@@ -26,8 +29,9 @@ const MAX_EPOCH_EXPIRIES: usize = 4_096;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Pool {
-    ShortLived,
-    LongLived,
+    Short,
+    Medium,
+    Long,
 }
 
 struct Record {
@@ -44,7 +48,7 @@ pub struct RefusalTable {
     /// Each record's `valid_until_ms` and key.
     expiry_order: BTreeSet<(u64, OperationKey)>,
     /// The number of records, by pool, and by pool and client. The latter holds no zero.
-    pool_counts: [usize; 2],
+    pool_counts: [usize; 3],
     client_counts: BTreeMap<(Pool, Option<ClientId>), usize>,
     /// Since the last [`Self::take_changes`].
     recorded: Vec<Refusal>,
@@ -54,9 +58,10 @@ pub struct RefusalTable {
 
 impl Pool {
     fn from_times(valid_until_ms: u64, time_ms: u64) -> Self {
-        match valid_until_ms.saturating_sub(time_ms) <= MAX_SHORT_LIFETIME_MS {
-            true => Self::ShortLived,
-            false => Self::LongLived,
+        match valid_until_ms.saturating_sub(time_ms) {
+            lifetime_ms if lifetime_ms <= MAX_SHORT_LIFETIME_MS => Self::Short,
+            lifetime_ms if lifetime_ms <= MAX_MEDIUM_LIFETIME_MS => Self::Medium,
+            _ => Self::Long,
         }
     }
 }
@@ -125,8 +130,9 @@ impl RefusalTable {
     ) -> ApiError {
         let pool = Pool::from_times(valid_until_ms, time_ms);
         let (capacity, advice) = match pool {
-            Pool::ShortLived => (MAX_SHORT_LIVED_RECORDS, ""),
-            Pool::LongLived => (MAX_LONG_LIVED_RECORDS, " that are valid for over an hour"),
+            Pool::Short => (MAX_SHORT_LIVED_RECORDS, ""),
+            Pool::Medium => (MAX_MEDIUM_LIVED_RECORDS, " that are valid for over an hour"),
+            Pool::Long => (MAX_LONG_LIVED_RECORDS, " that are valid for over a week"),
         };
         let held_count = self.client_counts.get(&(pool, Some(client))).copied().unwrap_or(0);
         let used_count = self.pool_counts[pool as usize];
@@ -215,12 +221,12 @@ mod tests {
     fn client_over_its_budget_gets_retriable_errors_and_leaves_capacity_to_others() {
         let table = &mut RefusalTable::default();
         assert_eq!(exhaust_budget(table, 1, u64::MAX), 20_000);
-        assert_eq!(exhaust_budget(table, 2, MAX_SHORT_LIFETIME_MS + 1), 16_000);
+        assert_eq!(exhaust_budget(table, 2, MAX_MEDIUM_LIFETIME_MS + 1), 16_000);
         assert_eq!(exhaust_budget(table, 1, MAX_SHORT_LIFETIME_MS), 100_000);
     }
 
     #[test]
-    fn full_long_lived_pool_stays_full_after_a_failover_and_spares_the_other_pool() {
+    fn full_long_lived_pool_stays_full_after_a_failover_and_spares_the_other_pools() {
         let stored = (0..MAX_LONG_LIVED_RECORDS as u128).map(|index| Refusal {
             key: build_key(0, index),
             valid_until_ms: u64::MAX,
@@ -228,6 +234,7 @@ mod tests {
         });
         let table = &mut RefusalTable::new(stored.collect(), 0);
         assert_eq!(exhaust_budget(table, 1, u64::MAX), 0);
+        assert_eq!(exhaust_budget(table, 1, MAX_MEDIUM_LIFETIME_MS), 20_000);
         assert_eq!(exhaust_budget(table, 1, 1_000), 100_000);
     }
 
@@ -251,7 +258,7 @@ mod tests {
         assert_eq!((changes.recorded.len(), changes.expired.len()), (count, 0));
         let counts = [(); 6].map(|()| table.take_changes(valid_until_ms + 1).expired.len());
         assert_eq!(counts, [4_096, 4_096, 4_096, 4_096, 3_616, 0]);
-        assert_eq!(exhaust_budget(table, 1, u64::MAX), count);
+        assert_eq!(exhaust_budget(table, 1, valid_until_ms + 2), count);
     }
 
     #[test]
