@@ -151,6 +151,12 @@ async fn the_authority_passes_on_and_the_operator_replaces_a_stolen_one() {
     for _ in 0..2 {
         assert_eq!(run_operator(&network, &signed).expect_json()["registry_version"], 2);
     }
+    run_operator(
+        &network,
+        "operator set-outflow-limit 0 1:0 --capacity 9base --refill-per-second 1base",
+    )
+    .expect_json();
+    assert_eq!(run_operator(&network, &signed).expect_json()["registry_version"], 3);
     check_authority("alice", "bob");
 
     // A replacement applies once, so no later sequencer undoes this.

@@ -41,10 +41,11 @@ impl RegistryAdmin {
             Some(signature) => signature,
             None => self.deployment.sign_authority_replacement(&self.registry, replacement)?,
         });
-        let rules_version = self.registry.get_rules_version(chain);
-        let last_entries =
-            self.registry.get_entries_after(RegistryVersion(rules_version.0.saturating_sub(1)));
-        if last_entries.first().is_some_and(|entry| entry.update.change == change) {
+        let rules = self.registry.build_chain_rules(chain, self.registry.get_version());
+        let last_entry = rules.authority_replacement.and_then(|(version, _)| {
+            self.registry.get_entries_after(RegistryVersion(version.0 - 1)).first()
+        });
+        if last_entry.is_some_and(|entry| entry.update.change == change) {
             return Ok(());
         }
         self.check_change(&change)?;
