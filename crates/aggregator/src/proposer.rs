@@ -298,20 +298,20 @@ impl Proposer {
             Request::Submission(verified, _) => Some(verified),
             _ => None,
         });
-        let mut proposal = plan_proposal(state, &term.pipeline, submissions.collect());
+        let now = Instant::now();
+        let readings @ ClockReadings { wall_clocks, .. } = self.clocks.read_clocks(now);
+        let time_ms = term.clock.advance_time(now, readings);
+        let mut proposal = plan_proposal(state, &term.pipeline, submissions.collect(), time_ms);
         proposal.registry_entry = term.pending.iter().find_map(|request| match request {
             Request::Update(update, _) => signer.build_registry_entry(state, update).ok(),
             _ => None,
         });
-        let now = Instant::now();
         let has_work = !proposal.headers.is_empty()
             || !proposal.equivocations.is_empty()
             || proposal.registry_entry.is_some();
         if !has_work && now < term.idle_deadline {
             return Ok(None);
         }
-        let readings @ ClockReadings { wall_clocks, .. } = self.clocks.read_clocks(now);
-        proposal.time_ms = term.clock.advance_time(now, readings);
         term.idle_deadline = now + Duration::from_millis(settings.idle_checkpoint_interval_ms);
         let max_time_ms = term.clock.compute_max_time_ms(wall_clocks);
         let lag_ms = term.clock.compute_lag_ms(wall_clocks);

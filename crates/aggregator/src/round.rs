@@ -27,11 +27,12 @@ pub enum Decision<T> {
     VerifyAgain,
 }
 
-/// Collects the parts of `submissions` that the checkpoint after those in `pipeline` can accept.
+/// Collects the parts of `submissions` that the checkpoint after those in `pipeline` can accept at `time_ms`.
 pub fn plan_proposal(
     state: &AggregatorState,
     pipeline: &Pipeline,
     mut submissions: Vec<&VerifiedSubmission>,
+    time_ms: u64,
 ) -> Proposal {
     let version = state.get_registry().get_version();
     submissions.retain(|verified| {
@@ -39,7 +40,7 @@ pub fn plan_proposal(
     });
     // Concurrent calls of one chain may arrive in any order.
     submissions.sort_by_key(|verified| verified.submission.get_first_height());
-    let mut proposal = Proposal::default();
+    let mut proposal = Proposal { time_ms, ..Proposal::default() };
     let mut planned = BTreeMap::<ChainId, (&EpochHeader, &Hash)>::new();
     let mut equivocating_chains = BTreeSet::new();
     for VerifiedSubmission { submission, verdicts, .. } in submissions {
@@ -60,7 +61,7 @@ pub fn plan_proposal(
             if header.height <= latest.0.height {
                 continue;
             }
-            if check_header(state, *latest, header, verdict).is_err() {
+            if check_header(state, *latest, (header, verdict), time_ms).is_err() {
                 break;
             }
             *latest = (header, &verdict.header_hash);
@@ -96,8 +97,8 @@ fn check_losses(state: &AggregatorState, submission: &Submission) -> Result<(), 
 fn check_header(
     state: &AggregatorState,
     (previous, previous_hash): (&EpochHeader, &Hash),
-    header: &EpochHeader,
-    verdict: &Verdict,
+    (header, verdict): (&EpochHeader, &Verdict),
+    time_ms: u64,
 ) -> Result<(), AggregatorError> {
     state.check_successor(previous, previous_hash, header)?;
     let version = state.get_registry().get_version();
@@ -107,6 +108,11 @@ fn check_header(
             Err(AggregatorError::InsufficientAttestations(version))
         }
         Verdict { has_unconfirmed_claims: true, .. } => Err(AggregatorError::UnconfirmedClaims),
+        _ if header.exit_count > verdict.return_count => {
+            let is_parent_applied = state.get_chain(header.chain)?.header.height == previous.height;
+            let registry = state.get_registry();
+            state.withdrawal_lags.check_header(registry, header, is_parent_applied, time_ms)
+        }
         _ => Ok(()),
     }
 }
@@ -145,7 +151,8 @@ pub fn decide_submission(
     let error = if header.height <= stored_height {
         AggregatorError::AlreadyStored { stored_height }
     } else if header.height > entry.header.height {
-        match check_header(view.state, (&entry.header, &entry.header_hash), header, verdict) {
+        let previous = (&entry.header, &entry.header_hash);
+        match check_header(view.state, previous, (header, verdict), view.state.get_time_ms()) {
             Ok(()) => return Decision::Defer,
             Err(error) => error,
         }

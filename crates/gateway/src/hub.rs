@@ -116,6 +116,7 @@ fn convert_aggregator_error(error: AggregatorCallError) -> ApiError {
             PermissionDenied(_) => ErrorCode::UnknownRegistryVersion,
             // A later checkpoint accepts the same header.
             FutureTimestamp { .. } => ErrorCode::NotCertified,
+            StaleTimestamp { .. } => ErrorCode::OutflowLimitReached,
             UnknownChain(_) => ErrorCode::UnknownChain,
             InactiveChain(_) | Halted(_) => ErrorCode::ChainStopped,
             InvalidSignature(_) => ErrorCode::InvalidSignature,

@@ -279,6 +279,12 @@ pub enum AggregatorError {
          have its witness checked again"
     )]
     UnconfirmedClaims,
+    /// Retriable.
+    #[error(
+        "the chain has outflow limits, and timestamp_ms {timestamp_ms} of a header with withdrawals \
+         has advanced faster than checkpoint time without reaching it; the header must wait {wait_ms} ms"
+    )]
+    StaleTimestamp { timestamp_ms: u64, wait_ms: u64 },
 }
 
 impl AggregatorError {
@@ -301,6 +307,7 @@ impl AggregatorError {
             Self::LostHistory(_) => "lost_history",
             Self::Unavailable(_) => "unavailable",
             Self::UnconfirmedClaims => "unconfirmed_claims",
+            Self::StaleTimestamp { .. } => "stale_timestamp",
         }
     }
 }

@@ -31,6 +31,8 @@ pub const MAX_RECORD_VALUE_BYTES: usize = 128;
 pub const MAX_RECORD_CHANGES: usize = 4;
 /// The most tokens of one chain that have an outflow limit.
 pub const MAX_OUTFLOW_LIMITS: usize = 256;
+/// A header is *timely* if the checkpoint that certifies it is at most this much later than its timestamp.
+pub const MAX_TIMELY_LAG_MS: u64 = 60_000;
 /// The most exits of one claim bundle.
 pub const MAX_BUNDLE_EXITS: usize = 1_000;
 

@@ -12,6 +12,7 @@ mod quota;
 mod recovery;
 mod tables;
 mod view;
+mod withdrawal_lags;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use self::recovery::RecoveryCommand;
 use self::recovery::RecoveryState;
 use self::tables::Key;
 pub use self::view::{ChainSnapshot, StateView};
+use self::withdrawal_lags::WithdrawalLags;
 
 pub struct AggregatorState {
     genesis_time_ms: u64,
@@ -52,6 +54,7 @@ pub struct AggregatorState {
     chains: Vec<Arc<ChainEntry>>,
     /// It is saved at once, because it changes only a few times after each change of a quota.
     carry_overs: BTreeMap<ChainId, CarryOver>,
+    pub withdrawal_lags: WithdrawalLags,
     network_tree: NetworkTree,
     /// The chains that changed since `save_state`.
     unsaved_chains: BTreeSet<ChainId>,
@@ -84,6 +87,7 @@ impl AggregatorState {
             network_tree: NetworkTree::new(chains.iter().map(|entry| &entry.header_hash)),
             chains,
             carry_overs: Key::CarryOvers.read_value(store).unwrap_or_default(),
+            withdrawal_lags: WithdrawalLags::load(store),
             unsaved_chains: BTreeSet::new(),
         }
     }
@@ -279,6 +283,8 @@ impl AggregatorState {
             let header_hash = header.compute_hash();
             let return_count = return_counts.get(&index).copied().unwrap_or(0);
             let withdrawal_count = header.exit_count.saturating_sub(return_count);
+            let withdrawals = (header, withdrawal_count);
+            self.withdrawal_lags.record_header(store, &self.registry, withdrawals, time_ms);
             let is_over_quota = !self.take_exits(store, header, withdrawal_count, time_ms);
             let entry = self.get_chain_mut(header.chain).expect("the chain was found above");
             (entry.header, entry.header_hash) = (header.clone(), header_hash);

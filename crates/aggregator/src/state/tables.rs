@@ -37,6 +37,8 @@ pub enum Key {
     FirstRecordedLoss,
     /// The `BTreeMap<ChainId, CarryOver>`. Absent while it is empty.
     CarryOvers,
+    /// The `BTreeMap<ChainId, u64>` of `WithdrawalLags`. Absent while it is empty.
+    WithdrawalLags,
 }
 
 impl Key {
@@ -59,6 +61,7 @@ impl Key {
             Self::EarlierLosses => vec![25],
             Self::FirstRecordedLoss => vec![26],
             Self::CarryOvers => vec![30],
+            Self::WithdrawalLags => vec![31],
             Self::BlockHashes { last_sequence } => encode(&(23u8, last_sequence.to_be_bytes())),
         }
     }

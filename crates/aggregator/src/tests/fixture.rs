@@ -162,7 +162,8 @@ impl Leader {
 
     pub fn run_round(&mut self, calls: &[VerifiedSubmission]) -> Vec<Decision<Certifications>> {
         let pipeline = Pipeline::new(&self.state);
-        self.commit_proposal(plan_proposal(&self.state, &pipeline, calls.iter().collect()));
+        let proposal = plan_proposal(&self.state, &pipeline, calls.iter().collect(), self.time_ms);
+        self.commit_proposal(proposal);
         calls.iter().map(|verified| decide_submission(&self.build_view(), verified)).collect()
     }
 

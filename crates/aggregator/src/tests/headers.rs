@@ -179,7 +179,7 @@ fn first_signed_equivocation_is_kept_and_repeats_propose_nothing() {
     assert_eq!(leader.submit_header(build_conflict(3)), refusal);
     let repeat = leader.verify_calls(vec![vec![build_conflict(3)]]);
     assert_eq!(
-        plan_proposal(&leader.state, &Pipeline::new(&leader.state), repeat.iter().collect())
+        plan_proposal(&leader.state, &Pipeline::new(&leader.state), repeat.iter().collect(), 0)
             .equivocations,
         []
     );

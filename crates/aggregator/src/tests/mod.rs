@@ -8,3 +8,4 @@ mod held;
 mod pipeline;
 mod recovery;
 mod registry;
+mod withdrawal_lags;

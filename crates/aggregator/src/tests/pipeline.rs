@@ -16,7 +16,7 @@ fn plan_three_rounds(leader: &Leader) -> Vec<(VerifiedSubmission, Proposal)> {
     let calls = headers.take(3).map(|header| vec![attest_header(&header)]).collect();
     let mut pipeline = Pipeline::new(&leader.state);
     let plan_round = |verified| {
-        let proposal = plan_proposal(&leader.state, &pipeline, vec![&verified]);
+        let proposal = plan_proposal(&leader.state, &pipeline, vec![&verified], 0);
         (verified, pipeline.push_proposal(&leader.state, &leader.signer, proposal).unwrap())
     };
     leader.verify_calls(calls).into_iter().map(plan_round).collect()

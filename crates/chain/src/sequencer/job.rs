@@ -64,9 +64,9 @@ pub struct OperationDecisions {
     pub registry_error: Option<ApiError>,
     /// Set by the caller. A refusal also covers the later signings of its transfer id up to this time.
     pub refuse_until_ms: u64,
-    /// Notified, before any commit, once the executor has decided every operation. It is dropped instead
-    /// if one has a retriable error.
-    pub execution_sender: Option<oneshot::Sender<()>>,
+    /// Gets `executed_signature_cost`, before any commit, once the executor has decided every operation. It
+    /// is dropped instead if one has a retriable error.
+    pub execution_sender: Option<oneshot::Sender<usize>>,
     pub call_part: CallPart,
 }
 

@@ -310,7 +310,7 @@ impl Core {
     fn start_execution(&mut self, now: Instant) -> Option<ExecutionTask> {
         let ends_batch = matches!(self.closed_batch, Some(ClosedBatch::Verifying { end }) if end <= self.first_chunk);
         let is_needed = ends_batch || !self.verified.is_empty();
-        let executor =
+        let mut executor =
             self.executor.take_if(|executor| is_needed && !executor.get_draft_status().is_full)?;
         if ends_batch {
             self.closed_batch = Some(ClosedBatch::Executing);
@@ -331,6 +331,7 @@ impl Core {
         }
         self.verified_bytes -= task_bytes;
         self.draft_bytes += task_bytes;
+        executor.set_max_withdrawal_timestamp_ms(self.pipeline.get_max_withdrawal_timestamp_ms());
         Some(ExecutionTask::new(executor, jobs, self.pipeline.get_quota_use(), now))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use buttonwood_messages::aggregator::QuotaLevel;
-use buttonwood_protocol::limits::MAX_UNSTORED_EPOCHS;
+use buttonwood_protocol::limits::{MAX_TIMELY_LAG_MS, MAX_UNSTORED_EPOCHS};
 use buttonwood_protocol::{Certificate, CheckpointInclusion, Height};
 use tokio::time::Instant;
 
@@ -46,12 +46,21 @@ pub struct Pipeline {
     unstored_inclusions: Vec<CheckpointInclusion>,
     certified_height: Height,
     certified_timestamp_ms: u64,
+    /// [`MAX_TIMELY_LAG_MS`] after the timestamp of the latest timely header, or 0 if none is known.
+    max_withdrawal_timestamp_ms: u64,
     /// As of `certified_height`.
     quota: QuotaLevel,
     /// Those above `certified_height`. The first `committed_count` are committed.
     epochs: VecDeque<PendingEpoch>,
     committed_count: usize,
     draft_replies: Vec<PendingReply>,
+}
+
+/// No later withdrawal with up to the returned timestamp can shorten the lag of another by more than
+/// [`MAX_TIMELY_LAG_MS`]. Returns 0 unless the certified header was timely.
+fn compute_max_withdrawal_timestamp_ms(certificate: &Certificate) -> u64 {
+    let limit_ms = certificate.header.timestamp_ms.saturating_add(MAX_TIMELY_LAG_MS);
+    if certificate.inclusion.get_checkpoint().time_ms <= limit_ms { limit_ms } else { 0 }
 }
 
 impl Pipeline {
@@ -67,6 +76,8 @@ impl Pipeline {
             unstored_inclusions: certification.list_unstored_inclusions(),
             certified_height: header.height,
             certified_timestamp_ms: header.timestamp_ms,
+            max_withdrawal_timestamp_ms: (certification.get_certificate(header.height))
+                .map_or(0, |certificate| compute_max_withdrawal_timestamp_ms(certificate)),
             quota: certification.quota,
             committed_count: epochs.len(),
             epochs,
@@ -96,6 +107,10 @@ impl Pipeline {
 
     pub fn get_certified_timestamp_ms(&self) -> u64 {
         self.certified_timestamp_ms
+    }
+
+    pub fn get_max_withdrawal_timestamp_ms(&self) -> u64 {
+        self.max_withdrawal_timestamp_ms
     }
 
     pub fn get_quota_use(&self) -> QuotaUse {
@@ -149,6 +164,8 @@ impl Pipeline {
         assert_eq!(header.height, self.certified_height.next(), "certificates arrive in order");
         (self.certified_height, self.certified_timestamp_ms) = (header.height, header.timestamp_ms);
         self.unstored_inclusions.push(certificate.inclusion.clone());
+        self.max_withdrawal_timestamp_ms =
+            self.max_withdrawal_timestamp_ms.max(compute_max_withdrawal_timestamp_ms(certificate));
         self.quota = quota;
         self.committed_count -= 1;
         self.epochs.pop_front().expect("only committed epochs are certified")

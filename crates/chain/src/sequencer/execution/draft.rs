@@ -16,9 +16,9 @@ use buttonwood_protocol::{
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tokio::time::Instant;
 
-use super::Rules;
 use super::claim_budget::MIN_BACKLOG_AGE_MS;
 use super::overlay::Overlay;
+use super::{Executor, Rules};
 use crate::sequencer::job::{ClaimJob, ClaimOrigin, Job, VerifiedJob, VerifiedOperation};
 use crate::state::MAX_EPOCH_BYTES;
 use crate::state::tables::ItemLocation;
@@ -105,6 +105,8 @@ pub struct Draft {
     pub outflow_limit_count: usize,
     /// The earliest `valid_until_ms` of the operations and deadline of the credits, which the timestamp may not pass.
     max_timestamp_ms: u64,
+    /// Up to this timestamp, the aggregator lets no withdrawal under an outflow limit wait, however late it arrives.
+    max_withdrawal_timestamp_ms: u64,
     destinations: HashSet<ChainId>,
     token_operation_count: usize,
     credit_count: usize,
@@ -114,6 +116,13 @@ pub struct Draft {
     checkpoints: BTreeMap<u64, Checkpoint>,
     /// By source, the credit of the deliveries whose replies wait for this draft.
     held_credits: BTreeMap<ChainId, u64>,
+}
+
+impl Executor {
+    /// It holds until the draft is sealed.
+    pub fn set_max_withdrawal_timestamp_ms(&mut self, timestamp_ms: u64) {
+        self.draft.max_withdrawal_timestamp_ms = timestamp_ms;
+    }
 }
 
 impl Draft {
@@ -138,6 +147,7 @@ impl Draft {
             max_bytes,
             outflow_limit_count: 0,
             max_timestamp_ms: u64::MAX,
+            max_withdrawal_timestamp_ms: u64::MAX,
             destinations: HashSet::default(),
             token_operation_count: 0,
             credit_count: 0,
@@ -153,6 +163,15 @@ impl Draft {
         let timestamp_ms = rules.time.confirmed_ms.min(self.max_timestamp_ms);
         self.content.timestamp_ms = self.content.timestamp_ms.max(timestamp_ms);
         self.content.registry_version = rules.registry.get_version();
+    }
+
+    /// Keeps the timestamp within `max_withdrawal_timestamp_ms`. Returns false if it is past that already.
+    pub fn limit_timestamp_for_withdrawal(&mut self) -> bool {
+        let is_within_limit = self.content.timestamp_ms <= self.max_withdrawal_timestamp_ms;
+        if is_within_limit {
+            self.max_timestamp_ms = self.max_timestamp_ms.min(self.max_withdrawal_timestamp_ms);
+        }
+        is_within_limit
     }
 
     fn count_exits(&self) -> usize {

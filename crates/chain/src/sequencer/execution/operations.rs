@@ -70,7 +70,7 @@ impl Execution<'_> {
         if let Some(sender) = job.decisions.execution_sender.take()
             && job.decisions.find_retriable_error().is_none()
         {
-            sender.send(()).ok();
+            sender.send(job.decisions.executed_signature_cost).ok();
         }
         let mut height = job.decisions.required_height;
         if !job.decisions.deferred_operations.is_empty() {
@@ -199,6 +199,17 @@ impl Execution<'_> {
             // A withdrawal that cannot be paid does not wait for the limit.
             self.open_ledger().check_withdrawal(sender, operation)?;
             return Err(error.into());
+        }
+        let draft = &mut self.executor.draft;
+        if draft.outflow_limit_count > 0
+            && !operation.get_outputs().is_empty()
+            && !draft.limit_timestamp_for_withdrawal()
+        {
+            // This draft's certificate raises the limit.
+            draft.status.has_work = true;
+            let message = "the chain has outflow limits, and takes withdrawals again once an epoch \
+                           with a recent timestamp is certified";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         self.check_quota(client, operation.get_outputs().len() as u64)?;
         if let Action::Issue { operation: issue, .. } = operation.action
