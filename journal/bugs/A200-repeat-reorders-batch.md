@@ -7,7 +7,7 @@
 | `repeat_reorders_wallet_states.py` | Behind a repeat, a wallet's withdrawal ran before the block that preceded it | An operation overtook a deferred one unless it touched that one's sender. That ignored recipients, wallet states and chain-wide rules. |
 | `undecided_wallet_rule_is_overtaken.py` | A payment was decided before a `require_open_wallets` that had a retriable error | The rule counted as affecting only its sender |
 
-Reading found two more. A sweep did not count as affecting the wallets that it debits. And an expired signing got its final error although an earlier, undecided signing of its id could still execute.
+Reading found two more. A sweep did not count as affecting the wallets that it debits, which a tester then showed as A222 with `undecided_sweep_is_overtaken.py`. And an expired signing got its final error although an earlier, undecided signing of its id could still execute.
 
 **Fix.** Once an operation waits for the look-up of its id, every later one of the call waits too, and they run together in order. After a retriable error, a later operation is decided only if it shares no wallet with an undecided one.
 `require_open_wallets` shares all of them.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use buttonwood_messages::aggregator::{AggregatorError, TimedReply};
-use buttonwood_messages::health::NetworkProblem;
+use buttonwood_messages::health::{MAX_TIME_LAG_MS, NetworkProblem};
 use buttonwood_runtime::LocalTime;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -12,8 +12,6 @@ use crate::clock::has_clock_jumped;
 use crate::proposer::Request;
 use crate::service::Aggregator;
 
-/// A greater distance between checkpoint time and the replicas' clocks is a problem.
-const MAX_LAG_MS: u64 = 10_000;
 /// Far longer than a commit, so that a leader that was only paused reports no problem.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -76,7 +74,8 @@ impl Aggregator {
     }
 
     pub fn find_time_problem(&self) -> Option<String> {
-        let lag_ms = self.get_time_lag_ms().filter(|lag_ms| lag_ms.unsigned_abs() > MAX_LAG_MS)?;
+        let lag_ms =
+            self.get_time_lag_ms().filter(|lag_ms| lag_ms.unsigned_abs() > MAX_TIME_LAG_MS)?;
         let (direction, remedy) = match lag_ms > 0 {
             true => ("behind", "if they are right, run `buttonwood operator set-time`"),
             false => ("ahead of", "if they are right, it slews back by 1%"),

@@ -2,12 +2,12 @@
 
 use buttonwood_api::field::{decode_field, encode_field};
 use buttonwood_api::proto;
-use buttonwood_messages::ApiError;
 use buttonwood_messages::chain_rules::ChainRulesStatus;
+use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{ChainId, PolicyUpdate, VersionedPolicy, WalletMessage, WalletRequest};
 
 use crate::Client;
-use crate::failure::accept_field;
+use crate::failure::{accept_field, mark_undecided};
 use crate::signing::{PreparedMessage, WalletSigner};
 
 impl Client {
@@ -58,9 +58,21 @@ impl Client {
         })
     }
 
+    /// A chain does not record that it has refused a signer, so `PERMISSION_DENIED` is not final here.
     pub async fn submit_prepared_policy(&self, prepared: &PreparedMessage) -> Result<(), ApiError> {
         self.check_network(prepared)?;
-        self.send_policy_update(prepared.to_policy_update()?).await
+        let result = self.send_policy_update(prepared.to_policy_update()?).await;
+        result.map_err(|error| match error.code {
+            ErrorCode::PermissionDenied => {
+                let message = format!(
+                    "{}; the update can still take effect if that wallet becomes the authority before \
+                     another policy is set",
+                    error.message
+                );
+                mark_undecided(ApiError { message, ..error })
+            }
+            _ => error,
+        })
     }
 
     async fn send_policy_update(&self, update: PolicyUpdate) -> Result<(), ApiError> {

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use buttonwood_messages::health::{HealthService, NodeReport};
-use buttonwood_protocol::{CheckerId, GroupId, NodeId};
+use buttonwood_messages::aggregator::{GetChainAndTime, TimedReply};
+use buttonwood_messages::health::{HealthService, MAX_TIME_LAG_MS, NodeReport};
+use buttonwood_node::AggregatorClient;
+use buttonwood_protocol::{ChainId, CheckerId, GroupId, NodeId};
 use buttonwood_replication::{ReplicaStatus, Role};
 use buttonwood_transport::RpcClient;
 use futures::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
+use crate::retry::retry_until;
 use crate::{DeploymentError, Operator, list_replicas};
 
 /// A follower has caught up if it has applied what its group had applied this long before. An idle
@@ -168,6 +171,28 @@ impl Operator {
         deadline: Instant,
     ) -> Result<(), DeploymentError> {
         self.wait_for_nodes(nodes, deadline, async |nodes| self.check_health(nodes).await).await
+    }
+
+    /// Waits while operations are delayed because checkpoint time may be behind. That leaves every node
+    /// ready, because a move or a replacement may be what corrects a clock.
+    pub async fn wait_until_time_is_confirmed(
+        &self,
+        deadline: Instant,
+    ) -> Result<(), DeploymentError> {
+        let aggregator = &AggregatorClient::new(&self.endpoint);
+        retry_until(deadline, "checkpoint time to catch up", || async move {
+            let reply = aggregator.call(GetChainAndTime { chain: ChainId(0) }).await;
+            let TimedReply { value, max_time_ms } = reply.map_err(|error| error.to_string())?;
+            match max_time_ms.saturating_sub(value.quota.time_ms) {
+                ..=MAX_TIME_LAG_MS => Ok(()),
+                lag_ms => Err(format!(
+                    "it is {} s behind the aggregator replicas' clocks; correct them, or if they are \
+                     right, run `buttonwood operator set-time`",
+                    lag_ms / 1_000
+                )),
+            }
+        })
+        .await
     }
 
     /// As [`Self::wait_until_caught_up`], with [`Self::check_replication`].

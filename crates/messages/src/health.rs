@@ -6,6 +6,8 @@ use buttonwood_transport::Service;
 
 /// The 10 s deadline, plus the time to certify an epoch that is sealed once in each 10 s slot.
 pub const MAX_HEALTHY_LAG_MS: u64 = 12_000;
+/// A greater distance between checkpoint time and the aggregator replicas' clocks is a problem.
+pub const MAX_TIME_LAG_MS: u64 = 10_000;
 
 /// A problem that belongs to no single chain.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

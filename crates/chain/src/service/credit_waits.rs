@@ -99,7 +99,10 @@ impl Call<'_> {
     }
 
     /// Returns where the applied state has each exit's position credited.
-    async fn find_credits(&self, exits: &[Exit]) -> Result<Vec<Option<ItemLocation>>, ApiError> {
+    pub(super) async fn find_credits(
+        &self,
+        exits: &[Exit],
+    ) -> Result<Vec<Option<ItemLocation>>, ApiError> {
         let mut locations = Vec::with_capacity(exits.len());
         for exits in exits.chunks(MAX_READ_LOOKUPS).map(<[_]>::to_vec) {
             let found = self.epochs.read_snapshot(self.client, exits.len(), move |state| {

@@ -22,7 +22,14 @@ impl Call<'_> {
         GetAction { sender, transfer_id }: GetAction,
     ) -> Result<Option<SignedOperation>, ApiError> {
         self.confirm_leadership().await?;
-        self.epochs.read_operation(self.client, (sender, transfer_id)).await
+        let key = (sender, transfer_id);
+        if self.is_retired() {
+            let location = self.epochs.find_operation(self.client, key).await?;
+            if self.omit_if_void(location).await?.is_none() {
+                return Ok(None);
+            }
+        }
+        self.epochs.read_operation(self.client, key).await
     }
 
     pub(super) async fn search_exit_destinations(

@@ -40,7 +40,8 @@ impl Call<'_> {
         if *current == next || (next.version < current.version && self.was_replaced(&next).await?) {
             return Ok(next);
         }
-        if !is_authorized {
+        let is_stale = next.version <= current.version;
+        if !is_authorized && !is_stale {
             let message = format!("{signer} is not the token authority of chain {}", chain.id);
             return Err(ApiError::new(ErrorCode::PermissionDenied, message));
         }
@@ -49,7 +50,6 @@ impl Call<'_> {
             next.version, chain.id, current.version
         );
         // An update for a later version takes effect if it is sent again in its turn.
-        let is_stale = next.version <= current.version;
         Err(ApiError::new(
             if is_stale { ErrorCode::InvalidArgument } else { ErrorCode::Unavailable },
             message,

@@ -19,7 +19,10 @@ impl Call<'_> {
         GetOperation { sender, transfer_id }: GetOperation,
     ) -> Result<OperationStatus, ApiError> {
         self.confirm_recency().await?;
-        let find_operation = || self.epochs.find_operation(self.client, (sender, transfer_id));
+        let find_operation = async || {
+            self.omit_if_void(self.epochs.find_operation(self.client, (sender, transfer_id)).await?)
+                .await
+        };
         let (mut location, mut certified_timestamp_ms) = (find_operation().await?, 0);
         if location.is_none() {
             self.confirm_certified_height().await?;
@@ -102,11 +105,10 @@ impl Call<'_> {
         position: Position,
     ) -> Result<Option<ItemLocation>, ApiError> {
         self.confirm_recency().await?;
-        self.epochs
-            .read_snapshot(self.client, 1, move |state| {
-                tables::find_claim(&state.view, source, position)
-            })
-            .await
+        let location = self.epochs.read_snapshot(self.client, 1, move |state| {
+            tables::find_claim(&state.view, source, position)
+        });
+        self.omit_if_void(location.await?).await
     }
 
     async fn load_claim_receipt(&self, location: ItemLocation) -> Result<ClaimReceipt, ApiError> {

@@ -10,7 +10,7 @@ use buttonwood_messages::wind_down::{
 use buttonwood_messages::{ApiError, ErrorCode, check_length};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
-    Address, Amount, Certificate, ClaimBundle, Gap, Position, RefundProof, TokenId,
+    Address, Amount, Certificate, ChainId, ClaimBundle, Gap, Position, RefundProof, TokenId,
     measure_encoding,
 };
 use tokio::sync::oneshot;
@@ -53,6 +53,9 @@ impl Call<'_> {
     ) -> Result<Option<ClaimBundle>, ApiError> {
         self.confirm_registry().await?;
         self.confirm_recency().await?;
+        if end.is_none() {
+            self.wait_for_last_withdrawal(destination).await?;
+        }
         let cursor = {
             let state = &mut *self.sequencer.chain.replica.lock_state().await;
             state.machine.get_exit_cursor(&state.store, destination)
@@ -84,6 +87,21 @@ impl Call<'_> {
             .read_certified(self.client, height, EPOCH_READ_ITEMS, build_bundle)
             .await
             .map(Some)
+    }
+
+    /// If `destination` is closed, waits for an epoch under that registry version. An earlier draft may
+    /// have withdrawals to it, and no later one has.
+    async fn wait_for_last_withdrawal(&self, destination: ChainId) -> Result<(), ApiError> {
+        let question = format!("whether chain {destination} is closed");
+        let registry = self.sequencer.chain.context.registry.fetch_latest_for(question).await?;
+        while registry.is_chain_closed(destination) {
+            let header = self.epochs.get_certification().get_committed_header().clone();
+            if registry.is_chain_closed_since(destination, header.registry_version) {
+                break;
+            }
+            self.epochs.wait_until_readable(header.height.next()).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn list_gaps(
