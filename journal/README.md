@@ -72,6 +72,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [One Merkle map over `u128` keys, paged from the store](protocol/merkle-map.md)
 - [The nullifier set: gaps or claimed positions](protocol/nullifier-set.md)
 - [Outflow limits and a replaced authority](protocol/outflow-limits.md)
+- [Outflow limits in checkpoint time](protocol/outflow-limits-in-checkpoint-time.md)
 - [Making a final error final](protocol/refusals.md)
 - [The latency of a registry change](protocol/registry-changes.md)
 - [Merkle maps stored in pages](protocol/merkle-map-pages.md)
@@ -405,3 +406,12 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [S22: on a low disk, spam is charged to an honest source](bugs/S22-spam-charged-to-honest-source.md)
 - [S204: a revoked key's `WaitForCredits` goes on delivering](bugs/S204-revoked-key-receives-credits.md)
 - [S208: replicas' ports serve a ledger without an API key](bugs/S208-replica-ports-ignore-api-keys.md)
+- [A200: a batch's operations ran out of order](bugs/A200-repeat-reorders-batch.md)
+- [A208: the leader's clocks moved checkpoint time](bugs/A208-leader-clock-moves-time.md)
+- [A214: a wait ended with `NOT_CERTIFIED` for a certified credit](bugs/A214-stale-credit-wait.md)
+- [A220: `retire-chain` left an admitted withdrawal unrefunded](bugs/A220-retirement-misses-draft.md)
+- [A221: a retired chain reported operations as `COMMITTED`](bugs/A221-retired-chain-commits.md)
+- [A223: a prepared policy took effect after exit code 3](bugs/A223-prepared-policy-after-refusal.md)
+- [H227: a replica's own port ignored a wait's timeout](bugs/H227-replica-ignores-wait-timeout.md)
+- [H240: a batch of costly signatures timed out at the fixed cadence](bugs/H240-costly-batch-at-fixed-cadence.md)
+- [S207: a lying chain escaped its outflow limit](bugs/S207-outflow-limit-refills-from-1970.md)

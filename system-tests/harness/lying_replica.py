@@ -13,7 +13,7 @@ from harness.api import Json
 from harness.network import Network
 from harness.node_tls import TlsStream
 
-FORMAT_VERSION, CHAIN_SERVICE_ID = 4, 18
+FORMAT_VERSION, CHAIN_SERVICE_ID = 5, 18
 PING, PONG, REQUEST, RESPONSE, SERIES_REQUEST = 0, 1, 4, 5, 8
 OK = b"\1"
 # Variant indexes of ChainRequest and ChainReply.
