@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use buttonwood_messages::recovery::Halt;
 use buttonwood_node::RegistryCache;
-use buttonwood_protocol::{Genesis, NetworkId, PublicKey, RegistryChange, RegistryVersion};
-use buttonwood_replication::{AppliedMark, CheckpointMark, StateMachine};
+use buttonwood_protocol::{
+    ChainId, Genesis, KeyHolder, NetworkId, PublicKey, RegistryChange, RegistryVersion,
+};
+use buttonwood_replication::{AppliedMark, CheckpointMark, HeaderMark, StateMachine};
 use buttonwood_runtime::{BoxFuture, Host};
 use buttonwood_storage::Store;
 use tokio::sync::watch;
@@ -156,10 +158,17 @@ impl StateMachine for Machine {
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {
         let latest = self.state.get_latest_checkpoint()?;
+        let entries = (0..).map_while(|chain| self.state.get_chain(ChainId(chain)).ok());
+        let registry = self.state.get_registry();
+        let headers = entries.map(|entry| {
+            let is_needed = !registry.is_chain_retired(entry.header.chain);
+            is_needed.then(|| HeaderMark::new(&entry.header, &entry.header_hash))
+        });
         Some(AppliedMark::Checkpoint(CheckpointMark {
             sequence: latest.sequence,
             time_ms: latest.time_ms,
-            certified_heights: self.state.build_recovery_status().certified_heights,
+            certified_headers: headers.collect(),
+            aggregator_keys: registry.list_keys(KeyHolder::Aggregator),
         }))
     }
 

@@ -7,11 +7,11 @@ use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
 use buttonwood_replication::{BackupChunk, BackupEditor, BackupStream};
 use buttonwood_runtime::Backoff;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::catalog::{Base, Tail};
 use crate::format::{BasePart, PartName, encode_record};
-use crate::session::{GroupSignals, Session};
+use crate::session::{GroupSignals, RunningBase, Session};
 
 /// A part ends with the chunk that reaches this.
 const PART_BYTES: usize = 4 << 20;
@@ -20,10 +20,13 @@ const MAX_PART_COUNT: u32 = 999_999;
 /// A replica has this long, and another second for each `MIN_BYTES_PER_SECOND` that it has sent.
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
+/// For a connection, and for each chunk. It doubles with each failure in a row, for a slow replica.
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// Bounds the catalog of a group whose runs keep ending.
 const MIN_BASE_INTERVAL: Duration = Duration::from_secs(2);
+const RUN_ENDED: &str = "its run has ended meanwhile";
 
 pub(crate) struct BaseSlots {
     /// For the aggregator and the chains of the genesis.
@@ -51,20 +54,29 @@ pub(crate) async fn copy_bases(session: Arc<Session>, group: GroupId, signals: A
     let host = session.context.get_host();
     let mut index = (host.get_random_u64() % u64::from(REPLICA_COUNT)) as u8;
     let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    let mut reply_timeout = Backoff::new(MIN_REPLY_TIMEOUT, COPY_TIMEOUT);
     loop {
         signals.is_base_due.notified().await;
         let slot = slots.acquire().await;
         let (tail, first_object) = {
             let state = session.state.lock();
-            session.running_bases.lock().insert(group, state.next_object);
-            (state.catalog.tails[&group], state.next_object)
+            let (tail, first_object) = (state.catalog.tails[&group], state.next_object);
+            let running = RunningBase { run_id: tail.run_id, first_object };
+            session.running_bases.lock().insert(group, running);
+            (tail, first_object)
         };
         let name = PartName { group, first_object, base_id: host.get_random_u64(), index: 0 };
-        let result =
-            Box::pin(copy_base(&session, NodeId::Replica { group, index }, tail, name)).await;
+        let replica = NodeId::Replica { group, index };
+        let copy = Box::pin(copy_base(&session, replica, tail, name, reply_timeout.take_delay()));
+        let result = tokio::select! {
+            biased;
+            result = copy => result,
+            // A replica of the next history may never reach `tail`.
+            () = signals.is_base_obsolete.notified() => Err(RUN_ENDED.to_owned()),
+        };
         let result = result.and_then(|base| {
             let is_added = session.state.lock().add_base(group, base);
-            is_added.then_some(()).ok_or_else(|| "its run has ended meanwhile".to_owned())
+            is_added.then_some(()).ok_or_else(|| RUN_ENDED.to_owned())
         });
         session.running_bases.lock().remove(&group);
         drop(slot);
@@ -75,6 +87,7 @@ pub(crate) async fn copy_bases(session: Arc<Session>, group: GroupId, signals: A
             sleep(backoff.take_delay()).await;
         } else {
             backoff.reset_delay();
+            reply_timeout.reset_delay();
             sleep(MIN_BASE_INTERVAL).await;
         }
     }
@@ -86,12 +99,16 @@ async fn copy_base(
     replica: NodeId,
     tail: Tail,
     mut name: PartName,
+    reply_timeout: Duration,
 ) -> Result<Base, String> {
-    let mut stream = BackupStream::open(&session.context.endpoint, replica, None).await?;
+    let describe_timeout = |_| format!("it has not answered within {reply_timeout:?}");
+    let opening = BackupStream::open(&session.context.endpoint, replica, None);
+    let mut stream = timeout(reply_timeout, opening).await.map_err(describe_timeout)??;
     let (mut editor, mut chunks, mut chunk_bytes) = (BackupEditor::default(), Vec::new(), 0);
     let (mut deadline, mut byte_count, mut is_complete) = (Instant::now() + COPY_TIMEOUT, 0, false);
     while !is_complete {
-        let chunk = stream.receive_chunk(tail.position.index).await?;
+        let chunk = timeout(reply_timeout, stream.receive_chunk(tail.position.index)).await;
+        let chunk = chunk.map_err(describe_timeout)??;
         is_complete = chunk.get_last_index().is_some();
         if Instant::now() > deadline || name.index == MAX_PART_COUNT {
             return Err(format!("it has not ended after {} parts", name.index));

@@ -18,7 +18,7 @@ const MAX_CUT_DELAY_OBJECTS: u64 = 2;
 pub(crate) struct Tail {
     pub run_id: u64,
     pub position: LogPosition,
-    /// A chain has reached at least this height at `position`.
+    /// The run holds the chain's header that the aggregator's current run has certified at this height.
     pub height: Height,
     /// No log object from this one on has entries of the run.
     pub end_object: u64,
@@ -50,6 +50,9 @@ pub struct ArchivedCut {
     pub(crate) object: u64,
 }
 
+/// By group, ascending ranges of log objects that have none of its entries, and may have expired.
+pub(crate) type RunGaps = BTreeMap<GroupId, Vec<Range<u64>>>;
+
 /// A log object holds all of it, or the groups that have changed since the previous object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Catalog {
@@ -61,12 +64,16 @@ pub(crate) struct Catalog {
     pub cut: Option<ArchivedCut>,
     /// The newest cut that missed no chain.
     pub complete_cut: Option<ArchivedCut>,
+    /// A group's change with its tail. [`LogHeader`](crate::format::LogHeader) stores them.
+    #[borsh(skip)]
+    pub gaps: RunGaps,
 }
 
 impl Catalog {
     pub fn apply_changes(&mut self, changes: Self) {
         self.tails.extend(changes.tails);
         self.bases.extend(changes.bases);
+        self.gaps.extend(changes.gaps);
         self.first_object = changes.first_object;
         (self.cut, self.complete_cut) = (changes.cut, changes.complete_cut);
     }
@@ -80,17 +87,31 @@ impl Catalog {
         self.list_bases(group).iter().filter(|base| base.end_object.is_none())
     }
 
-    /// Returns `None` for a chain without a current base.
-    pub fn find_restorable_height(&self, chain: ChainId) -> Option<Height> {
-        let group = GroupId::Chain(chain);
-        self.iterate_current_bases(group).next().and(self.tails.get(&group)).map(|tail| tail.height)
+    pub fn has_current_base(&self, group: GroupId) -> bool {
+        self.iterate_current_bases(group).next().is_some()
     }
 
-    /// Returns the log objects that may have entries that continue `base`.
-    pub fn find_object_range(&self, group: GroupId, base: &Base) -> Range<u64> {
-        let tail = self.tails.get(&group).filter(|tail| tail.position.index > base.last_index);
-        let end_object = base.end_object.or(tail.map(|tail| tail.end_object));
-        base.first_object..end_object.unwrap_or(0).max(base.first_object)
+    /// Lists the log objects that may have entries that continue `base`, in ascending ranges that are not empty.
+    pub fn list_object_ranges(&self, group: GroupId, base: &Base) -> Vec<Range<u64>> {
+        let end_object = base.end_object.or(self.tails.get(&group).map(|tail| tail.end_object));
+        let (mut ranges, mut start, end) = (Vec::new(), base.first_object, end_object.unwrap_or(0));
+        for gap in self.gaps.get(&group).into_iter().flatten() {
+            ranges.push(start..gap.start.min(end));
+            start = start.max(gap.end);
+        }
+        ranges.push(start..end);
+        ranges.retain(|range| !range.is_empty());
+        ranges
+    }
+
+    /// Records that the log objects `numbers` may have entries of the group's run. If at least `min_gap_objects`
+    /// lie between its last entries and those, it records that no base needs them.
+    pub fn extend_run(&mut self, group: GroupId, numbers: Range<u64>, min_gap_objects: u64) {
+        let Some(tail) = self.tails.get_mut(&group) else { return };
+        if numbers.start.saturating_sub(tail.end_object) >= min_gap_objects {
+            self.gaps.entry(group).or_default().push(tail.end_object..numbers.start);
+        }
+        tail.end_object = numbers.end;
     }
 
     /// Continues the group's log as the run `run_id`, which needs a new base.
@@ -112,13 +133,22 @@ impl Catalog {
             let find_last =
                 |object| bases.iter().rposition(|it| Some(it.recorded_object) <= object);
             let kept_index = find_last(horizon).unwrap_or(0);
-            let pinned = complete_object.and_then(|object| {
-                let index = find_last(object.checked_sub(MAX_CUT_DELAY_OBJECTS)).unwrap_or(0);
-                let base = bases[..kept_index].get(index)?;
-                let end_object = base.end_object.unwrap_or(u64::MAX).min(object.saturating_add(1));
-                Some(Base { end_object: Some(end_object), ..*base })
+            let pinned = complete_object.into_iter().flat_map(|object| {
+                // The cut may also need a later base than the first: the only one of a new run.
+                let first = find_last(object.checked_sub(MAX_CUT_DELAY_OBJECTS)).unwrap_or(0);
+                let last = find_last(Some(object)).unwrap_or(0);
+                bases[..kept_index].iter().take(last + 1).skip(first).map(move |base| {
+                    let end_object = base.end_object.unwrap_or(u64::MAX);
+                    Base { end_object: Some(end_object.min(object.saturating_add(1))), ..*base }
+                })
             });
+            let pinned = Vec::from_iter(pinned);
             bases.splice(..kept_index, pinned);
         }
+        self.gaps.retain(|group, gaps| {
+            let first_base = self.bases.get(group).and_then(|bases| bases.first());
+            gaps.retain(|gap| first_base.is_none_or(|base| base.first_object < gap.end));
+            !gaps.is_empty()
+        });
     }
 }

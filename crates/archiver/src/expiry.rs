@@ -1,11 +1,12 @@
 //! Compares the store's objects with a stored catalog: which may be deleted, and which are lost. No IO.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use buttonwood_protocol::GroupId;
 
-use crate::catalog::{Base, Catalog};
-use crate::format::{PartName, format_log_name};
+use crate::catalog::Catalog;
+use crate::format::{PartName, RecentName, format_log_name};
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct ExpiryPlan {
@@ -38,22 +39,23 @@ pub(crate) fn plan_expiry(
             plan.expired_names.push(name.clone());
         }
     }
-    let find_indexes = |group, base: &Base| {
-        let range = catalog.find_object_range(group, base);
+    let find_indexes = |range: &Range<u64>| {
         let find_index = |bound| log_numbers.partition_point(|number| *number < bound);
-        (range.end - range.start, find_index(range.start)..find_index(range.end))
+        (find_index(range.start), find_index(range.end))
+    };
+    let is_listed = |range: &Range<u64>| {
+        let (start, end) = find_indexes(range);
+        (end - start) as u64 == range.end - range.start
     };
     let mut needed_ranges = BTreeSet::new();
     for (&group, bases) in &catalog.bases {
-        let ranges = bases.iter().map(|base| find_indexes(group, base).1);
-        needed_ranges.extend(ranges.map(|indexes| (indexes.start, indexes.end)));
-        if let Some(base) = catalog.iterate_current_bases(group).next_back() {
-            let (expected_count, indexes) = find_indexes(group, base);
-            if stored_bytes.get(&base.id) != Some(&base.byte_count)
-                || indexes.len() as u64 != expected_count
-            {
-                plan.damaged_runs.push((group, base.run_id));
-            }
+        let ranges = bases.iter().flat_map(|base| catalog.list_object_ranges(group, base));
+        needed_ranges.extend(ranges.map(|range| find_indexes(&range)));
+        if let Some(base) = catalog.iterate_current_bases(group).next_back()
+            && (stored_bytes.get(&base.id) != Some(&base.byte_count)
+                || !catalog.list_object_ranges(group, base).iter().all(is_listed))
+        {
+            plan.damaged_runs.push((group, base.run_id));
         }
     }
     let horizon =
@@ -67,4 +69,16 @@ pub(crate) fn plan_expiry(
         next_index = next_index.max(end);
     }
     plan
+}
+
+/// Lists those of `names` whose entries the log objects up to `log_object`, which has `catalog`, hold.
+pub(crate) fn list_stored_recent_objects(
+    catalog: &Catalog,
+    log_object: u64,
+    names: impl Iterator<Item = String>,
+) -> Vec<String> {
+    let numbers = catalog.first_object..=log_object;
+    names
+        .filter(|name| RecentName::parse(name).is_some_and(|it| numbers.contains(&it.log_object)))
+        .collect()
 }

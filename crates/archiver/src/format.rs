@@ -6,17 +6,21 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{GroupId, NetworkId, NodeId, decode, encode};
-use buttonwood_replication::BackupChunk;
+use buttonwood_protocol::{GroupId, NetworkId, NodeId, PublicKey, decode, encode};
+use buttonwood_replication::{BackupChunk, LogPosition};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, RunGaps};
 
 /// Its last byte is the format's version.
 const MAGIC: [u8; 8] = *b"bw-arch1";
 pub(crate) const PREFIX_BYTES: u64 = 32;
 pub(crate) const LOG_DIRECTORY: &str = "log";
 pub(crate) const BASE_DIRECTORY: &str = "base";
+pub(crate) const RECENT_DIRECTORY: &str = "recent";
+pub(crate) const BRANCH_DIRECTORY: &str = "branches";
+/// Stands for the parent in the marker of a child of the root.
+const ROOT_NAME: &str = "root";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct RecordPrefix {
@@ -34,7 +38,7 @@ pub(crate) struct Section {
     checksum: u128,
 }
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogHeader {
     pub network: NetworkId,
     pub number: u64,
@@ -76,14 +80,94 @@ impl PartName {
     }
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecentObject {
+    pub sections: Vec<RecentSection>,
+}
+
+/// The entries of one run after `start`, up to `end`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecentSection {
+    pub group: GroupId,
+    pub run_id: u64,
+    pub start: LogPosition,
+    pub end: LogPosition,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RecentName {
+    /// The one that gets the same entries.
+    pub log_object: u64,
+    pub index: u64,
+}
+
+impl RecentName {
+    pub fn format(&self) -> String {
+        format!("{RECENT_DIRECTORY}/{:020}-{:020}", self.log_object, self.index)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let fields = name.strip_prefix(RECENT_DIRECTORY)?.strip_prefix('/')?.split_once('-')?;
+        let parsed = Self { log_object: parse_number(fields.0)?, index: parse_number(fields.1)? };
+        (parsed.format() == name).then_some(parsed)
+    }
+}
+
+/// The bound leaves room for arithmetic on numbers.
+fn parse_number(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|number| *number < u64::MAX / 2)
+}
+
+/// The objects of one history of the aggregator. Its marker's name holds all of this, so it has no contents to damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Branch {
+    /// Earlier log objects, and the bases that begin in them, are the parent's.
+    pub first_object: u64,
+    pub history_id: u64,
+    /// `None` is the root.
+    pub parent_history_id: Option<u64>,
+    /// The one under which the history ran when the branch was created.
+    pub aggregator_key: PublicKey,
+}
+
+impl Branch {
+    pub fn format_prefix(&self) -> String {
+        format!("history-{:020}/", self.history_id)
+    }
+
+    pub fn format_marker_name(&self) -> String {
+        let Self { first_object, history_id, parent_history_id, aggregator_key } = self;
+        let parent = parent_history_id.map_or(ROOT_NAME.to_owned(), |id| format!("{id:020}"));
+        format!("{BRANCH_DIRECTORY}/{first_object:020}-{history_id:020}-{parent}-{aggregator_key}")
+    }
+
+    pub fn parse_marker_name(name: &str) -> Option<Self> {
+        let mut fields = name.strip_prefix(BRANCH_DIRECTORY)?.strip_prefix('/')?.splitn(4, '-');
+        let parsed = Self {
+            first_object: parse_number(fields.next()?)?,
+            history_id: fields.next()?.parse().ok()?,
+            parent_history_id: fields.next()?.parse().ok(),
+            aggregator_key: fields.next()?.parse().ok()?,
+        };
+        (parsed.format_marker_name() == name).then_some(parsed)
+    }
+}
+
+/// Returns the number of the log object that `name` is, begins in or precedes.
+pub(crate) fn parse_object_number(name: &str) -> Option<u64> {
+    parse_log_name(name)
+        .or_else(|| Some(PartName::parse(name)?.first_object))
+        .or_else(|| Some(RecentName::parse(name)?.log_object))
+}
+
 pub(crate) fn format_log_name(number: u64) -> String {
     format!("{LOG_DIRECTORY}/{number:020}")
 }
 
 pub(crate) fn parse_log_name(name: &str) -> Option<u64> {
-    let number: u64 = name.strip_prefix(LOG_DIRECTORY)?.strip_prefix('/')?.parse().ok()?;
-    // The bound leaves room for arithmetic on numbers.
-    (number < u64::MAX / 2 && format_log_name(number) == name).then_some(number)
+    let number = parse_number(name.strip_prefix(LOG_DIRECTORY)?.strip_prefix('/')?)?;
+    (format_log_name(number) == name).then_some(number)
 }
 
 pub(crate) fn encode_record(value: &impl BorshSerialize) -> Vec<u8> {
@@ -117,7 +201,26 @@ impl Section {
     }
 }
 
+/// The record of a log object whose catalog has gaps. Any other has only the header.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LogHeaderWithGaps(LogHeader, RunGaps);
+
 impl LogHeader {
+    pub fn encode_record(&self) -> Vec<u8> {
+        match self.catalog.gaps.is_empty() {
+            true => encode_record(self),
+            false => encode_record(&LogHeaderWithGaps(self.clone(), self.catalog.gaps.clone())),
+        }
+    }
+
+    /// Returns `None` unless `bytes` are exactly one intact record.
+    pub fn decode_record(bytes: &[u8]) -> Option<Self> {
+        decode_record(bytes).or_else(|| {
+            let LogHeaderWithGaps(header, gaps) = decode_record(bytes)?;
+            Some(Self { catalog: Catalog { gaps, ..header.catalog }, ..header })
+        })
+    }
+
     /// Iterates over the sections with their ranges in the object, whose record has `record_length` bytes.
     pub fn locate_sections(
         &self,

@@ -10,7 +10,7 @@ use crate::ArchiveStatus;
 use crate::catalog::Catalog;
 use crate::expiry::plan_expiry;
 use crate::format::{
-    BasePart, LogHeader, PartName, decode_record, format_log_name, parse_log_name,
+    BasePart, Branch, LogHeader, PartName, RecentName, format_log_name, parse_log_name,
     read_record_length,
 };
 
@@ -65,14 +65,14 @@ impl ArchiveInput {
                 _ = (editor.append_entries(&section), editor.finish());
             }
             Input::Record(bytes) => {
-                _ = (read_record_length(&bytes), decode_record::<LogHeader>(&bytes));
+                _ = (read_record_length(&bytes), LogHeader::decode_record(&bytes));
             }
             Input::Changes { mut catalog, changes, run_id } => {
                 catalog.apply_changes(changes);
                 for group in Vec::from_iter(catalog.bases.keys().copied()) {
                     for base in catalog.list_bases(group) {
-                        let range = catalog.find_object_range(group, base);
-                        assert!(range.start <= range.end, "{range:?}");
+                        let ranges = catalog.list_object_ranges(group, base);
+                        assert!(ranges.iter().all(|it| it.start < it.end), "{ranges:?}");
                     }
                     catalog.end_run(group, run_id);
                 }
@@ -89,6 +89,7 @@ impl ArchiveInput {
                         .for_each(|(it, byte)| *it = *byte);
                     let name = String::from_utf8_lossy(&name);
                     _ = (PartName::parse(&name), parse_log_name(&name));
+                    _ = (Branch::parse_marker_name(&name), RecentName::parse(&name));
                 }
             }
             Input::Request(_) | Input::Status(_) => {}

@@ -13,7 +13,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use crate::catalog::{ArchivedCut, Base, Catalog};
-use crate::format::{BASE_DIRECTORY, BasePart, PartName, Section, decode_record, format_log_name};
+use crate::format::{
+    BASE_DIRECTORY, BasePart, PartName, RecentName, Section, decode_record, format_log_name,
+};
+use crate::recent::MAX_CONCURRENT_READS;
 use crate::store::{ArchiveError, ArchiveStore, LoadedCatalog, MAX_RECORD_BYTES};
 
 const MAX_CONCURRENT_BASES: usize = 16;
@@ -41,6 +44,8 @@ pub struct ArchiveReader {
     /// It has been read, so a failure to read it again is one of the store.
     catalog_object: Option<u64>,
     part_lengths: BTreeMap<String, u64>,
+    /// With their lengths.
+    recent_objects: Vec<(RecentName, u64)>,
 }
 
 /// What was read of the archive.
@@ -56,6 +61,14 @@ struct OpenBackup<S> {
     base: Base,
     editor: BackupEditor,
     sink: S,
+}
+
+impl<S: ChunkSink> OpenBackup<S> {
+    /// Writes those of the encoded entries that continue the log.
+    fn append_entries(&mut self, bytes: &[u8]) -> Result<(), ArchiveError> {
+        let mut chunks = self.editor.append_entries(bytes).unwrap_or_default().into_iter();
+        chunks.try_for_each(|chunk| self.sink.write_chunk(chunk)).map_err(ArchiveError::Output)
+    }
 }
 
 /// Also repeats a read that found damage, which may have happened on the way.
@@ -100,7 +113,8 @@ impl ArchiveReader {
             store.read_log_header(next_object - 1).await?;
         }
         let part_lengths = retry_read(|| store.list_objects(BASE_DIRECTORY)).await?;
-        Ok(Self { store, catalog, catalog_object, part_lengths })
+        let recent_objects = retry_read(|| store.list_recent_objects(next_object)).await?;
+        Ok(Self { store, catalog, catalog_object, part_lengths, recent_objects })
     }
 
     /// Returns `None` for an object that is skipped.
@@ -152,7 +166,8 @@ impl ArchiveReader {
             reads.buffer_unordered(MAX_CONCURRENT_BASES).try_collect().await?;
         let bases = backups.iter().filter_map(|(group, it)| Some((*group, it.as_ref().ok()?.base)));
         let bases = &BTreeMap::from_iter(bases);
-        let ranges = bases.iter().map(|(group, base)| self.catalog.find_object_range(*group, base));
+        let ranges =
+            bases.iter().flat_map(|(group, base)| self.catalog.list_object_ranges(*group, base));
         let ranges = BTreeSet::from_iter(ranges.map(|range| (range.start, range.end)));
         let numbers = ranges.into_iter().scan(0, |next_number: &mut u64, (start, end)| {
             Some(start.max(std::mem::replace(next_number, end.max(*next_number)))..end)
@@ -169,8 +184,21 @@ impl ArchiveReader {
             }
             for (group, bytes) in sections.into_iter().flatten() {
                 let Some(Ok(backup)) = backups.get_mut(&group) else { continue };
-                for chunk in backup.editor.append_entries(&bytes).unwrap_or_default() {
-                    backup.sink.write_chunk(chunk).map_err(ArchiveError::Output)?;
+                backup.append_entries(&bytes)?;
+            }
+        }
+        // Nothing has confirmed a recent object, so one that is lost is no damage.
+        let recent_objects =
+            stream::iter(self.recent_objects.iter().copied()).map(|(name, length)| {
+                self.read_object(move || self.store.read_recent_object(name, length))
+            });
+        let mut recent_objects = recent_objects.buffered(MAX_CONCURRENT_READS);
+        while let Some(sections) = recent_objects.try_next().await? {
+            for section in sections.into_iter().flatten() {
+                if let Some(Ok(backup)) = backups.get_mut(&section.group)
+                    && backup.base.run_id == section.run_id
+                {
+                    backup.append_entries(&section.bytes)?;
                 }
             }
         }

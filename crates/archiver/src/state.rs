@@ -1,19 +1,18 @@
 //! [`ArchiveState`]: decides what each log object holds, and which groups need a base. No IO.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
+use std::mem::{replace, take};
 
-use buttonwood_protocol::{ChainId, GroupId, Height, NetworkId};
+use buttonwood_protocol::{GroupId, Height, NetworkId};
 use buttonwood_replication::{AppliedMark, LogPosition};
 use tokio::time::Instant;
 
 use crate::ArchiverSettings;
-use crate::catalog::{Base, Catalog, Tail};
+use crate::catalog::{ArchivedCut, Base, Catalog, Tail};
 use crate::cut_tracker::CutTracker;
-use crate::format::{LogHeader, Section, encode_record};
+use crate::format::{LogHeader, RecentSection, Section};
+use crate::upload_limit::{MAX_PENDING_BYTES, UploadLimit};
 
-/// From this total on, only a group below its equal share of it may add entries.
-const MAX_PENDING_BYTES: usize = 128 << 20;
 /// Bounds the objects that a start reads.
 const MAX_OBJECTS_PER_CATALOG: u64 = 32;
 /// A base is due early once the log since the last one exceeds both this and that base.
@@ -24,6 +23,8 @@ const MAX_BASE_BYTES_PER_SECOND: u64 = 256 << 10;
 struct PendingSection {
     run_id: u64,
     bytes: Vec<u8>,
+    /// How many of `bytes` the recent objects have, and the entry with which those end.
+    recent_end: (usize, LogPosition),
 }
 
 pub(crate) struct ArchiveState {
@@ -36,11 +37,14 @@ pub(crate) struct ArchiveState {
     pending_bytes: usize,
     changed_tails: BTreeSet<GroupId>,
     changed_bases: BTreeSet<GroupId>,
+    /// Those of the previous object. The next repeats them, so that no base is lost with one object.
+    repeated_bases: BTreeSet<GroupId>,
     /// The log object from which the next whole catalog is due.
     next_catalog_object: u64,
     /// Since each group's last base, or since the start.
     log_bytes: BTreeMap<GroupId, u64>,
     cut_tracker: CutTracker,
+    pub upload_limit: UploadLimit,
 }
 
 /// A log object that has its number, but may not be stored yet.
@@ -56,11 +60,22 @@ impl SealedObject {
         let describe =
             |(group, it): &(_, PendingSection)| Section::new(*group, it.run_id, &it.bytes);
         header.sections = sections.iter().map(describe).collect();
-        let mut bytes = encode_record(&header);
+        let mut bytes = header.encode_record();
         bytes.reserve_exact(sections.iter().map(|(_, section)| section.bytes.len()).sum());
         sections.into_iter().for_each(|(_, section)| bytes.extend_from_slice(&section.bytes));
         (header, bytes)
     }
+}
+
+/// Returns whether `cut` differs from `known` in more than its object.
+fn replace_cut(known: &mut Option<ArchivedCut>, cut: ArchivedCut) -> bool {
+    let is_new = known
+        .as_ref()
+        .is_none_or(|known| *known != ArchivedCut { object: known.object, ..cut.clone() });
+    if is_new {
+        *known = Some(cut);
+    }
+    is_new
 }
 
 impl ArchiveState {
@@ -73,23 +88,26 @@ impl ArchiveState {
             pending_bytes: 0,
             changed_tails: BTreeSet::new(),
             changed_bases: BTreeSet::new(),
+            repeated_bases: BTreeSet::new(),
             next_catalog_object: next_object,
             log_bytes: BTreeMap::new(),
             cut_tracker: CutTracker::default(),
+            upload_limit: UploadLimit::default(),
         }
     }
 
-    /// A group that floods the archiver takes nothing from the others' shares.
+    fn count_pending_bytes(&self, group: GroupId) -> usize {
+        self.sections.get(&group).into_iter().flatten().map(|section| section.bytes.len()).sum()
+    }
+
+    /// A group that floods the archiver takes nothing from the others' shares of its memory or its link.
     pub fn has_capacity(&self, group: GroupId) -> bool {
-        self.pending_bytes < MAX_PENDING_BYTES
-            || self
-                .sections
-                .get(&group)
-                .into_iter()
-                .flatten()
-                .map(|it| it.bytes.len())
-                .sum::<usize>()
-                < MAX_PENDING_BYTES / self.catalog.tails.len().max(1)
+        let byte_count = self.count_pending_bytes(group);
+        let has_memory = self.pending_bytes < MAX_PENDING_BYTES
+            || byte_count < MAX_PENDING_BYTES / self.catalog.tails.len().max(1);
+        // Every cut needs the aggregator's entries.
+        has_memory
+            && (group == GroupId::Aggregator || byte_count < self.upload_limit.get_group_bytes())
     }
 
     /// Continues the group's log at its present position, in a run that needs a new base.
@@ -104,8 +122,11 @@ impl ArchiveState {
         self.end_run(group, run_id);
         let tail = Tail { run_id, position, height: Height(0), end_object: self.next_object };
         self.catalog.tails.insert(group, tail);
+        self.cut_tracker.drop_marks(group);
         if group == GroupId::Aggregator {
-            self.cut_tracker = CutTracker::default();
+            // It may have certified other headers at the same heights.
+            self.catalog.tails.values_mut().for_each(|tail| tail.height = Height(0));
+            self.changed_tails.extend(self.catalog.tails.keys());
         }
     }
 
@@ -122,23 +143,58 @@ impl ArchiveState {
         if tail.position != end {
             let sections = self.sections.entry(group).or_default();
             if sections.last().is_none_or(|section| section.run_id != tail.run_id) {
-                sections.push(PendingSection { run_id: tail.run_id, bytes: Vec::new() });
+                sections.push(PendingSection {
+                    run_id: tail.run_id,
+                    bytes: Vec::new(),
+                    recent_end: (0, tail.position),
+                });
             }
             let bytes = &mut sections.last_mut().expect("a section was pushed").bytes;
             let previous_length = bytes.len();
             encode_entries(bytes);
             self.pending_bytes += bytes.len() - previous_length;
             *self.log_bytes.entry(group).or_default() += (bytes.len() - previous_length) as u64;
-            (tail.position, tail.end_object) = (end, self.next_object + 1);
+            tail.position = end;
+            let numbers = self.next_object..self.next_object + 1;
+            self.catalog.extend_run(group, numbers, self.settings.retention_seconds.into());
         }
         match (group, mark) {
-            (GroupId::Chain(_), Some(AppliedMark::Epoch(height))) => tail.height = height,
+            (GroupId::Chain(chain), Some(AppliedMark::Epochs(headers))) => {
+                self.cut_tracker.set_chain_headers(chain, &headers);
+            }
             (GroupId::Aggregator, Some(AppliedMark::Checkpoint(mark))) => {
-                self.cut_tracker.add_mark(mark, end.index, now);
+                self.cut_tracker.add_checkpoint(mark, end.index, now);
             }
             _ => {}
         }
         self.changed_tails.insert(group);
+    }
+
+    /// Returns the chains' entries since the last call or log object, unless they exceed their share of the link.
+    pub fn take_recent_sections(&mut self) -> Vec<RecentSection> {
+        let max_bytes = self.upload_limit.compute_recent_group_bytes();
+        let chains = self.sections.iter_mut().filter(|(group, _)| **group != GroupId::Aggregator);
+        Vec::from_iter(chains.filter_map(|(&group, sections)| {
+            let (tail, section) = (self.catalog.tails[&group], sections.last_mut()?);
+            let (length, end) = (section.bytes.len(), tail.position);
+            if section.run_id != tail.run_id
+                || !(section.recent_end.0 + 1..=max_bytes).contains(&length)
+            {
+                return None;
+            }
+            let (offset, start) = replace(&mut section.recent_end, (length, end));
+            let bytes = section.bytes[offset..].to_vec();
+            Some(RecentSection { group, run_id: tail.run_id, start, end, bytes })
+        }))
+    }
+
+    /// Adds the entries of `section` if they continue their run.
+    pub fn adopt_recent_section(&mut self, section: RecentSection) {
+        let RecentSection { group, run_id, start, end, bytes } = section;
+        let tail = self.catalog.tails.get(&group);
+        if tail.is_some_and(|tail| (tail.run_id, tail.position) == (run_id, start)) {
+            self.add_entries(group, end, None, Instant::now(), |pending| pending.extend(bytes));
+        }
     }
 
     /// Returns `false`, and changes nothing, if the base's run has ended meanwhile.
@@ -167,32 +223,31 @@ impl ArchiveState {
     }
 
     /// Lists the chains whose certified entries are overdue.
-    pub fn list_overdue_groups(&mut self, now: Instant) -> Vec<GroupId> {
-        let heights =
-            self.cut_tracker.find_due_mark(now).into_iter().flat_map(|it| &it.certified_heights);
-        let heights = (0..).map(|chain| GroupId::Chain(ChainId(chain))).zip(heights);
-        let overdue = heights.filter(|(group, height)| {
-            self.catalog.tails.get(group).is_none_or(|tail| tail.height < **height)
-        });
-        overdue.map(|(group, _)| group).collect()
+    pub fn list_overdue_groups(&self, now: Instant) -> Vec<GroupId> {
+        let chains = self.cut_tracker.list_overdue_chains(&self.catalog, now);
+        chains.into_iter().map(GroupId::Chain).collect()
     }
 
     /// Returns whether the newest cut has changed.
     fn update_cut(&mut self, now: Instant) -> bool {
-        let Some(cut) = self.cut_tracker.find_cut(&self.catalog, self.next_object, now) else {
+        let late_chains = self.cut_tracker.list_late_chains(&self.catalog, now);
+        let may_miss = |chain| {
+            late_chains.binary_search(&chain).is_ok() || !self.has_capacity(GroupId::Chain(chain))
+        };
+        let (tracker, object) = (&self.cut_tracker, self.next_object);
+        let Some((cut, heights)) = tracker.find_cut(&self.catalog, object, may_miss) else {
             return false;
         };
-        let is_known = self.catalog.cut.as_ref().is_some_and(|known| {
-            (known.time_ms, known.sequence, &known.missing_chains)
-                == (cut.time_ms, cut.sequence, &cut.missing_chains)
-        });
-        if !is_known {
-            if cut.missing_chains.is_empty() {
-                self.catalog.complete_cut = Some(cut.clone());
+        let complete_cut = tracker.find_cut(&self.catalog, object, |_| false);
+        for (chain, height) in heights {
+            let tail = self.catalog.tails.get_mut(&GroupId::Chain(chain));
+            if tail.is_some_and(|tail| replace(&mut tail.height, height) != height) {
+                self.changed_tails.insert(GroupId::Chain(chain));
             }
-            self.catalog.cut = Some(cut);
         }
-        !is_known
+        let is_complete_cut_new =
+            complete_cut.is_some_and(|(cut, _)| replace_cut(&mut self.catalog.complete_cut, cut));
+        replace_cut(&mut self.catalog.cut, cut) || is_complete_cut_new
     }
 
     /// Returns `None` if nothing has changed since the last object.
@@ -203,7 +258,9 @@ impl ArchiveState {
         let (number, retention_objects) =
             (self.next_object, self.settings.retention_seconds.into());
         let has_whole_catalog = number >= self.next_catalog_object;
-        let (tails, bases) = (take(&mut self.changed_tails), take(&mut self.changed_bases));
+        let mut bases = take(&mut self.changed_bases);
+        bases.extend(replace(&mut self.repeated_bases, bases.clone()));
+        let tails = &take(&mut self.changed_tails) | &bases;
         let catalog = if has_whole_catalog {
             self.next_catalog_object = number + MAX_OBJECTS_PER_CATALOG.min(retention_objects);
             self.catalog.drop_expired_bases(retention_objects);
@@ -213,12 +270,18 @@ impl ArchiveState {
             Catalog {
                 tails: tails.iter().filter_map(|it| Some((*it, *whole.tails.get(it)?))).collect(),
                 bases: bases.iter().map(|it| (*it, whole.list_bases(*it).to_vec())).collect(),
+                gaps: tails
+                    .iter()
+                    .filter_map(|it| Some((*it, whole.gaps.get(it)?.clone())))
+                    .collect(),
                 cut: whole.cut.clone(),
                 complete_cut: whole.complete_cut.clone(),
                 first_object: whole.first_object,
             }
         };
         (self.next_object, self.pending_bytes) = (number + 1, 0);
+        let group_bytes = self.sections.keys().map(|group| self.count_pending_bytes(*group));
+        self.upload_limit.record_object(group_bytes.collect());
         let sections = take(&mut self.sections).into_iter();
         let sections = sections.flat_map(|(group, it)| it.into_iter().map(move |it| (group, it)));
         let header =

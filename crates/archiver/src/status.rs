@@ -23,8 +23,8 @@ pub struct ArchiveStatus {
     pub cut: Option<ArchivedCut>,
     /// The time of the newest cut that missed no chain.
     pub complete_cut_time_ms: Option<u64>,
-    /// The groups that have a base. `None` until the archiver has read its store.
-    pub group_count: Option<u32>,
+    /// Whether any archiver has written to the store. `None` until this one has read it.
+    pub is_store_used: Option<bool>,
     /// Why the latest attempt to load the catalog or store a log object has failed.
     pub write_error: Option<String>,
     /// Why the latest attempt to delete expired objects has failed.
@@ -102,9 +102,9 @@ impl StatusBoard {
         }
     }
 
-    pub fn publish_cut(&self, stored: &Catalog) {
+    pub fn publish_cut(&self, stored: &Catalog, is_store_used: bool) {
         let mut status = self.status.lock();
-        status.group_count = Some(stored.bases.len() as u32);
+        status.is_store_used = Some(is_store_used);
         (status.cut, status.complete_cut_time_ms) =
             (stored.cut.clone(), stored.complete_cut.as_ref().map(|cut| cut.time_ms));
     }

@@ -6,15 +6,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_protocol::{GroupId, NetworkId};
+use buttonwood_protocol::{GroupId, NetworkId, PublicKey};
 use buttonwood_runtime::ObjectStore;
 use bytes::Bytes;
 use tokio::time::timeout;
 
 use crate::catalog::Catalog;
 use crate::format::{
-    LOG_DIRECTORY, LogHeader, PREFIX_BYTES, Section, decode_record, format_log_name,
-    parse_log_name, read_record_length,
+    Branch, LOG_DIRECTORY, LogHeader, PREFIX_BYTES, Section, format_log_name, parse_log_name,
+    read_record_length,
 };
 
 const PROBE_DIRECTORY: &str = "probe";
@@ -41,6 +41,12 @@ pub enum ArchiveError {
     Inconsistent,
     #[error("another archiver has written {0}")]
     Superseded(String),
+    #[error(
+        "the archive continues in a recovery under aggregator key {key}, which the deployment's registry lacks; use \
+         the deployment that accepted that loss; only if it was a rehearsal, stop its archiver and delete the object \
+         archiver/{marker}"
+    )]
+    UnknownRecovery { key: PublicKey, marker: String },
     #[error("cannot write what was read from the archive: {0}")]
     Output(io::Error),
 }
@@ -55,7 +61,7 @@ pub(crate) struct LoadedCatalog {
     pub has_gap: bool,
     /// Whether it was read from the newest objects, none of which seemed missing or damaged.
     pub is_intact: bool,
-    /// The object with the whole catalog.
+    /// The first object from which the catalog was read.
     pub catalog_object: Option<u64>,
 }
 
@@ -102,13 +108,25 @@ impl ArchiveStore {
         run_request(name, limit, self.store.read_range(name, range)).await
     }
 
+    pub async fn create_object(&self, name: &str, contents: Bytes) -> Result<(), ArchiveError> {
+        let limit = compute_timeout(contents.len() as u64);
+        run_request(name, limit, self.store.create_object(name, contents)).await
+    }
+
     /// Succeeds only once the store has returned exactly `contents` for `name`.
     pub async fn write_object(&self, name: &str, contents: Bytes) -> Result<(), ArchiveError> {
-        let length = contents.len() as u64;
-        let request = self.store.create_object(name, contents.clone());
-        run_request(name, compute_timeout(length), request).await?;
-        let is_equal = self.read_range(name, 0..length).await? == contents;
+        self.create_object(name, contents.clone()).await?;
+        let is_equal = self.read_range(name, 0..contents.len() as u64).await? == contents;
         is_equal.then_some(()).ok_or_else(|| ArchiveError::Damaged(name.to_owned()))
+    }
+
+    pub async fn write_marker(&self, branch: Branch) -> Result<(), ArchiveError> {
+        let name = branch.format_marker_name();
+        match self.write_object(&name, name.clone().into()).await {
+            // Only its name is ever read.
+            Err(ArchiveError::Damaged(_)) => Ok(()),
+            result => result,
+        }
     }
 
     pub async fn delete_object(&self, name: &str) -> Result<(), ArchiveError> {
@@ -135,7 +153,7 @@ impl ArchiveStore {
         let report_damage = || ArchiveError::Damaged(name.clone());
         let length = read_record_length(&self.read_range(&name, 0..PREFIX_BYTES).await?);
         let length = length.filter(|it| *it <= MAX_RECORD_BYTES).ok_or_else(report_damage)?;
-        match decode_record::<LogHeader>(&self.read_range(&name, 0..length).await?) {
+        match LogHeader::decode_record(&self.read_range(&name, 0..length).await?) {
             Some(header) if header.network != self.network => {
                 Err(ArchiveError::OtherNetwork(header.network))
             }
@@ -203,11 +221,11 @@ impl ArchiveStore {
         result
     }
 
-    /// Reads the newest whole catalog and the changes after it.
+    /// Reads the newest whole catalog and the changes after it. If every whole one is lost, the changes remain.
     pub async fn load_catalog(&self) -> Result<LoadedCatalog, ArchiveError> {
         let numbers = self.list_log_numbers().await?;
         let next_object = numbers.last().map_or(0, |number| number + 1);
-        let (mut headers, mut failure_count) = (Vec::new(), 0);
+        let (mut headers, mut failure_count, mut has_whole_catalog) = (Vec::new(), 0, false);
         for &number in numbers.iter().rev() {
             // The writer of an intact object has read back each earlier one on which its catalog relies.
             let is_unconfirmed = headers.is_empty();
@@ -223,34 +241,29 @@ impl ArchiveStore {
             };
             let Some(header) = header else { continue };
             headers.push((number, header.catalog));
-            if !header.has_whole_catalog {
-                continue;
+            has_whole_catalog = header.has_whole_catalog;
+            if has_whole_catalog {
+                break;
             }
-            let intact_count = headers.len() as u64;
-            let has_gap = headers[0].0 - number + 1 != intact_count;
-            let mut catalog = Catalog::default();
-            headers.into_iter().rev().for_each(|(_, changes)| catalog.apply_changes(changes));
-            let is_intact = next_object - number == intact_count;
-            if !is_intact {
-                // An object that could not be read may still have any group's last entries.
-                catalog.tails.values_mut().for_each(|tail| tail.end_object = next_object);
-            }
-            return Ok(LoadedCatalog {
-                catalog,
-                next_object,
-                has_gap,
-                is_intact,
-                catalog_object: Some(number),
-            });
         }
-        let catalog = Catalog { first_object: next_object, ..Catalog::default() };
-        Ok(LoadedCatalog {
-            catalog,
-            next_object,
-            has_gap: false,
-            is_intact: false,
-            catalog_object: None,
-        })
+        let (catalog_object, intact_count) = (headers.last().map(|it| it.0), headers.len() as u64);
+        let has_gap = headers.first().zip(catalog_object).is_some_and(|((last, _), first)| {
+            !has_whole_catalog || last - first + 1 != intact_count
+        });
+        let read_numbers = catalog_object.unwrap_or(next_object)..next_object;
+        let is_intact = has_whole_catalog && next_object - read_numbers.start == intact_count;
+        let mut catalog = Catalog::default();
+        headers.into_iter().rev().for_each(|(_, changes)| catalog.apply_changes(changes));
+        if !has_whole_catalog {
+            catalog.first_object = next_object;
+        }
+        if !is_intact {
+            // An object that could not be read may still have any group's last entries.
+            for group in Vec::from_iter(catalog.tails.keys().copied()) {
+                catalog.extend_run(group, read_numbers.clone(), 1);
+            }
+        }
+        Ok(LoadedCatalog { catalog, next_object, has_gap, is_intact, catalog_object })
     }
 }
 

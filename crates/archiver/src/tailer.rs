@@ -10,8 +10,9 @@ use buttonwood_runtime::{Backoff, add_jitter};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::session::{GroupSignals, Session};
+use crate::session_start::AggregatorHistory;
 
-/// Each of the aggregator's batches carries every chain's height.
+/// Each of the aggregator's batches carries every chain's header.
 const AGGREGATOR_BATCH_INTERVAL_MS: u32 = 100;
 /// For a connection, and for a batch that is known to be due. It doubles with each failure in a row,
 /// so that a large batch passes a slow link.
@@ -125,6 +126,13 @@ impl Tailer {
 
     fn add_batch(&mut self, mut batch: TailBatch, is_first: bool) -> Result<(), String> {
         let end = batch.find_end().ok_or("its entries are not consecutive")?;
+        let Session { history, next_history, .. } = &*self.session;
+        if self.group == GroupId::Aggregator && end.history_id != history.position.history_id {
+            // A replica that has missed a recovery may still answer.
+            let other = AggregatorHistory::from_batch(batch).filter(|it| !history.has_replaced(it));
+            other.map(|other| next_history.try_send(other));
+            return Err("it is of another history".to_owned());
+        }
         let mut state = self.session.state.lock();
         if state.catalog.tails.get(&self.group).is_none_or(|tail| tail.position != batch.start) {
             if !is_first {

@@ -19,7 +19,7 @@ use buttonwood_protocol::{
     Hash, Height, Ledger, LedgerState, NetworkId, NullifierSet, OutflowLevel, Position, PublicKey,
     TokenId, VersionedPolicy, encode,
 };
-use buttonwood_replication::{AppliedMark, StateMachine};
+use buttonwood_replication::{AppliedMark, HeaderMark, StateMachine};
 use buttonwood_runtime::BoxFuture;
 use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
@@ -347,7 +347,12 @@ impl StateMachine for ChainMachine {
     }
 
     fn get_applied_mark(&self) -> Option<AppliedMark> {
-        Some(AppliedMark::Epoch(self.get_header().height))
+        let epochs = self.unstored_epochs.iter();
+        let pairs = epochs.clone().zip(epochs.skip(1));
+        let earlier = pairs
+            .map(|(it, next)| HeaderMark::new(it.get_header(), &next.get_header().previous_hash));
+        let last = HeaderMark::new(self.get_header(), &self.header_hash);
+        Some(AppliedMark::Epochs(earlier.chain([last]).collect()))
     }
 
     fn find_offload_limit(&self, store: &Store) -> u64 {

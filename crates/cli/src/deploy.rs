@@ -158,10 +158,7 @@ pub async fn run_command(
                 deployment.check_is_not_early_copy().map_err(Failure::from_admin_error)?;
             }
             let operator = Operator::new(&deployment)?;
-            operator
-                .check_archive_is_unused(force, deadline)
-                .await
-                .map_err(Failure::from_admin_error)?;
+            operator.check_archive_is_unused(deadline).await.map_err(Failure::from_admin_error)?;
             operator.initialize_network(deadline).await.map_err(Failure::from_admin_error)?;
             operator.wait_until_ready(deadline).await.map_err(Failure::from_admin_error)?;
             Ok(json!({ "state": "ready", "gateways": deployment.list_gateway_urls() }))

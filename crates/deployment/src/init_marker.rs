@@ -76,27 +76,20 @@ impl Deployment {
 }
 
 impl Operator {
-    /// Fails if the aggregator's disks are empty although the log archive holds this network. Unless `is_forced`,
-    /// it waits until the archiver has read its store.
-    pub async fn check_archive_is_unused(
-        &self,
-        is_forced: bool,
-        deadline: Instant,
-    ) -> Result<(), DeploymentError> {
+    /// Fails if the aggregator's disks are empty although the log archive holds this network. It waits until the
+    /// archiver has read its store: one that fails may hold the network.
+    pub async fn check_archive_is_unused(&self, deadline: Instant) -> Result<(), DeploymentError> {
         if self.deployment.is_initialized() || self.deployment.get_record(NodeId::Archiver).is_err()
         {
             return Ok(());
         }
-        let condition =
-            "the archiver to find its store unused, which --force skips for a store that fails";
-        let group_count = retry_until(deadline, condition, || async {
+        let is_store_used = retry_until(deadline, "the archiver to read its store", || async {
             let status = fetch_archive_status(self.get_endpoint()).await;
             let status = status.map_err(|error| error.to_string())?;
-            let assumed_count = (is_forced && status.write_error.is_some()).then_some(0);
             let cause = status.write_error.unwrap_or_else(|| "it is reading the store".to_owned());
-            status.group_count.or(assumed_count).ok_or(cause)
+            status.is_store_used.ok_or(cause)
         });
-        if group_count.await? == 0 {
+        if !is_store_used.await? {
             return Ok(());
         }
         // The archiver may have copied the groups of an interrupted initialization.

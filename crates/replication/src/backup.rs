@@ -25,10 +25,12 @@ pub use self::export::{export_directory, export_empty_group};
 pub use self::import::{ImportedBackup, RESTORE_MARKER_FILE, import_backup};
 pub use self::objects::ObjectClient;
 pub(crate) use self::objects::serve_objects;
-pub use self::replay::{has_log_entries, list_cold_segments, replay_log, replay_log_with};
+pub use self::replay::{
+    has_log_entries, list_cold_segments, read_history_start, replay_log, replay_log_with,
+};
 pub(crate) use self::server::serve_backups;
 pub use self::tail::{
-    AppliedMark, CheckpointMark, LogPosition, TailBatch, TailRequest, TailStream,
+    AppliedMark, CheckpointMark, HeaderMark, LogPosition, TailBatch, TailRequest, TailStream,
 };
 use crate::MAX_COMMAND_BYTES;
 use crate::history::History;

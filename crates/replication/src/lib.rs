@@ -59,11 +59,11 @@ pub use admin::{
     initialize_group, sync_log_behind_fence,
 };
 pub use backup::{
-    AppliedMark, BackupChunk, BackupEditor, BackupStream, CheckpointMark, ImportedBackup,
-    LogPosition, MAX_BACKUP_CHUNK_BYTES, ObjectClient, RESTORE_MARKER_FILE, TailBatch, TailRequest,
-    TailStream, export_directory, export_empty_group, has_log_entries,
+    AppliedMark, BackupChunk, BackupEditor, BackupStream, CheckpointMark, HeaderMark,
+    ImportedBackup, LogPosition, MAX_BACKUP_CHUNK_BYTES, ObjectClient, RESTORE_MARKER_FILE,
+    TailBatch, TailRequest, TailStream, export_directory, export_empty_group, has_log_entries,
     has_running_replica_advanced, has_stopped_replica_advanced, import_backup, list_cold_segments,
-    replay_log, replay_log_with,
+    read_history_start, replay_log, replay_log_with,
 };
 pub use context::LOG_DIRECTORY;
 pub use error::{AdminError, NotLeader, ReplicationError};

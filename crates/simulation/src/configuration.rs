@@ -45,6 +45,8 @@ pub struct Configuration {
     pub has_trusted_proxy: bool,
     /// Whether an archiver runs, and a disaster follows the other faults. Not with `has_recovery` or `has_controller`.
     pub has_archiver: bool,
+    /// A short one exercises the expiry, but a new base soon hides a gap in the archived log.
+    pub base_interval_seconds: u32,
     /// Whether a rolling upgrade, with rollbacks, overlaps the other faults. Not with `has_controller`.
     pub has_upgrade: bool,
     /// How long the workload runs before the first fault, so that the chains have old history.
@@ -85,6 +87,7 @@ impl Configuration {
             has_object_store: false,
             has_trusted_proxy: false,
             has_archiver: false,
+            base_interval_seconds: 8,
             has_upgrade: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,
@@ -172,6 +175,7 @@ impl Configuration {
             has_object_store: false,
             has_trusted_proxy: false,
             has_archiver: false,
+            base_interval_seconds: if seed % 5 < 2 { 600 } else { 8 },
             has_upgrade: false,
             warm_up_duration: Duration::ZERO,
             log_level: None,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_aggregator::{CutChoice, list_cut_choices};
-use buttonwood_archiver::{ArchiveReader, fetch_archive_status};
+use buttonwood_archiver::{ArchiveReader, fetch_archive_status, open_own_branch};
 use buttonwood_chain::{HeldHeaders, ReplayedChain};
 use buttonwood_deployment::{RegistryAdmin, select_cut};
 use buttonwood_messages::aggregator::{GetChain, GetNetworkStatus};
@@ -15,7 +15,9 @@ use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{ChainId, GroupId, Hash, Height, KeyHolder, NodeId, decode, encode};
 use buttonwood_replication::{BackupChunk, BackupEditor, export_directory};
 use buttonwood_runtime::Host;
-use buttonwood_runtime::simulation::{Failure, ObjectStoreFault, SimulatedDisk};
+use buttonwood_runtime::simulation::{
+    Failure, ObjectStoreFault, SimulatedDisk, SimulatedObjectStore,
+};
 use buttonwood_transport::testing::list_replicas;
 use rand::{RngExt, SeedableRng};
 use send_wrapper::SendWrapper;
@@ -25,10 +27,12 @@ use crate::backup::import_onto_disk;
 use crate::configuration::choose;
 use crate::node::NodeProgram;
 use crate::recovery::{copy_disk, draw_fault, restart_servers};
-use crate::{CallStart, Client, Cluster, Random, Workload};
+use crate::{ArchiveMonitor, CallStart, Client, Cluster, Random, Workload};
 
 /// What `docs/recovery.md` promises while the archive is healthy.
 const MAX_LOSS_MS: u64 = 2_000;
+/// Half of the timeout of a base's copy, for which no recovery may wait.
+const MAX_NEW_CUT_DELAY: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -42,7 +46,7 @@ enum Disaster {
 }
 
 /// An encoded list of chunks.
-type GroupCopy = Vec<u8>;
+pub(crate) type GroupCopy = Vec<u8>;
 
 /// Every answer that precedes `start` is covered by the checkpoint `sequence`.
 #[derive(Clone, Copy)]
@@ -102,8 +106,39 @@ pub(crate) fn lose_disks_and_recover(cluster: &mut Cluster) {
         "the recovery loses {lost_ms} ms"
     );
     cluster.history.lock().discard_answers_after(cut);
+    let earlier_objects = copy_root_objects(cluster);
+    let isolates_chain = cluster.network.configuration.seed.is_multiple_of(2);
+    if isolates_chain {
+        add_count(cluster, "fault: a chain that the archiver cannot reach after a recovery");
+        let replicas = cluster.list_machines(&list_replicas(GroupId::Chain(ChainId(1))));
+        cluster.simulation.block_links(&replicas, &[cluster.get_machine(NodeId::Archiver)]);
+    }
     restore_network(cluster, backups, random);
+    let monitor = ArchiveMonitor::start(cluster);
+    if isolates_chain {
+        let workload = Workload::start(cluster);
+        cluster.simulation.run_for(Duration::from_secs(7));
+        workload.finish(cluster);
+        cluster.simulation.heal_network();
+    }
+    let start = cluster.simulation.get_elapsed();
     wait_for_complete_cut(cluster);
+    let duration = cluster.simulation.get_elapsed() - start;
+    assert!(duration <= MAX_NEW_CUT_DELAY, "the first complete cut has taken {duration:?}");
+    monitor.check_cuts(cluster);
+    // The archiver cannot know whether this was only a rehearsal.
+    assert!(
+        copy_root_objects(cluster) == earlier_objects,
+        "the lost history's archive has changed"
+    );
+}
+
+/// Copies the objects of the aggregator's first history.
+fn copy_root_objects(cluster: &Cluster) -> BTreeMap<String, Vec<u8>> {
+    let mut objects = cluster.object_store.lock_objects().clone();
+    let directories = ["archiver/log/", "archiver/base/", "archiver/recent/"];
+    objects.retain(|name, _| directories.iter().any(|directory| name.starts_with(directory)));
+    objects
 }
 
 fn add_count(cluster: &Cluster, name: impl Into<String>) {
@@ -173,11 +208,21 @@ fn run_step<T: Send + 'static>(
     })
 }
 
-/// Returns a copy for each of the archive's bases.
 fn read_archive(cluster: &mut Cluster) -> Vec<(GroupId, GroupCopy)> {
     let store = cluster.get_object_store(NodeId::Archiver).expect("the cluster has an archiver");
+    read_archive_in(cluster, store)
+}
+
+/// Returns a copy for each of the archive's bases.
+pub(crate) fn read_archive_in(
+    cluster: &mut Cluster,
+    store: SimulatedObjectStore,
+) -> Vec<(GroupId, GroupCopy)> {
     run_step(cluster, "reading the archive", async |client, _| {
-        let reader = ArchiveReader::open(Arc::new(store), client.network.id).await.unwrap();
+        let registry = client.network.files.open_deployment().read_registry().unwrap();
+        let keys = registry.list_keys(KeyHolder::Aggregator);
+        let store = open_own_branch(Arc::new(store), client.network.id, &keys).await.unwrap();
+        let reader = ArchiveReader::open(store, client.network.id).await.unwrap();
         let mut copies = Vec::new();
         for newer_count in 0.. {
             let bases = reader.list_groups().into_iter().filter_map(|group| {
@@ -237,7 +282,7 @@ fn find_copy<'a>(
     copies.max_by_key(|(_, headers, _)| headers.recency).map(|(_, _, copy)| copy)
 }
 
-fn assemble_backup(
+pub(crate) fn assemble_backup(
     cluster: &mut Cluster,
     copies: Vec<(GroupId, GroupCopy)>,
 ) -> (CutChoice, Vec<(GroupId, GroupCopy)>) {

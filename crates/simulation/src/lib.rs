@@ -5,6 +5,7 @@
 //! faults, heals the cluster, waits until everything has settled, and applies the [`checks`] to the
 //! [`Outcome`]. A seed and a commit replay a run exactly. A failed run panics.
 
+mod archive_check;
 mod backup;
 pub mod checks;
 mod client;
@@ -27,6 +28,7 @@ mod settlement;
 mod undecided_expiry;
 mod workload;
 
+pub use archive_check::ArchiveMonitor;
 pub use client::{Client, Target};
 pub use cluster::{Cluster, Task};
 pub use configuration::Configuration;

@@ -94,7 +94,7 @@ impl Network {
             (
                 spec.settings.archiver.base_interval_seconds,
                 spec.settings.archiver.retention_seconds,
-            ) = (8, 8);
+            ) = (configuration.base_interval_seconds, 8);
         }
         // The default depends on the real machine's core count.
         spec.settings.checker.worker_count = Some(2);

@@ -12,7 +12,10 @@ use crate::hosts::inject_host_faults;
 use crate::recovery::lose_and_recover_history;
 use crate::retirement::retire_last_chain;
 use crate::undecided_expiry::resolve_undecided_expiries;
-use crate::{ClockFaults, Cluster, Configuration, Counters, Outcome, Workload, settle_transfers};
+use crate::{
+    ArchiveMonitor, ClockFaults, Cluster, Configuration, Counters, Outcome, Workload,
+    settle_transfers,
+};
 
 const FAULT_DURATION: Duration = Duration::from_secs(15);
 
@@ -37,6 +40,8 @@ pub fn run_seed(configuration: Configuration) -> Report {
         check_cluster(&mut cluster, ClockFaults::default());
     }
     let workload = Workload::start(&cluster);
+    let has_archiver = cluster.network.configuration.has_archiver;
+    let archive_monitor = has_archiver.then(|| ArchiveMonitor::start(&cluster));
     if !warm_up_duration.is_zero() {
         cluster.simulation.run_for(warm_up_duration);
     }
@@ -56,7 +61,8 @@ pub fn run_seed(configuration: Configuration) -> Report {
     if cluster.network.configuration.has_retirement {
         retire_last_chain(&mut cluster);
     }
-    if cluster.network.configuration.has_archiver {
+    if let Some(monitor) = archive_monitor {
+        monitor.check_cuts(&mut cluster);
         check_cluster(&mut cluster, clock_faults.clone());
         lose_disks_and_recover(&mut cluster);
     }

@@ -1,7 +1,7 @@
 //! The cut that a backup of the aggregator fixes.
 
 use buttonwood_protocol::{ChainId, Checkpoint, EpochHeader, Genesis, Hash, Height, Registry};
-use buttonwood_replication::{replay_log, replay_log_with};
+use buttonwood_replication::{read_history_start, replay_log, replay_log_with};
 use buttonwood_storage::DataDirectory;
 
 use crate::state::AggregatorState;
@@ -55,10 +55,15 @@ pub async fn list_cut_choices(
     genesis: &Genesis,
     has_header: impl Fn(ChainId, Height, &Hash) -> bool,
 ) -> Result<Vec<CutChoice>, String> {
+    let min_index = read_history_start(directory).await.map_err(|error| error.to_string())?;
     let mut choices = Vec::<CutChoice>::new();
     let load = |store: &mut _| AggregatorState::load(genesis, store);
     let replay = replay_log_with(directory, load, |state: &AggregatorState, position| {
-        let Some(checkpoint) = state.get_latest_checkpoint() else { return };
+        let Some(checkpoint) =
+            state.get_latest_checkpoint().filter(|_| position.index >= min_index)
+        else {
+            return;
+        };
         let (mut position_sum, mut lacking_chains) = (0, Vec::new());
         for entry in (0..).map_while(|chain| state.get_chain(ChainId(chain)).ok()) {
             let EpochHeader { chain, height, .. } = entry.header;

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use buttonwood_replication::CheckpointMark;
+use buttonwood_protocol::{ChainId, RegistryVersion};
+use buttonwood_replication::{CheckpointMark, HeaderMark};
 
 use super::*;
 use crate::expiry::{ExpiryPlan, plan_expiry};
@@ -23,6 +24,13 @@ struct Driver {
 
 fn build_position(index: u64) -> LogPosition {
     LogPosition { history_id: 1, term: 1, index }
+}
+
+/// The history `version` has other headers than any other, at every height.
+fn build_header(height: u64, version: u32) -> HeaderMark {
+    let (registry_version, hash_prefix) =
+        (RegistryVersion(version), height << 32 | u64::from(version));
+    HeaderMark { height: Height(height), registry_version, hash_prefix }
 }
 
 impl Driver {
@@ -64,12 +72,22 @@ impl Driver {
     }
 
     fn add_epoch(&mut self, chain: usize, height: u64) {
-        self.add_entry(CHAINS[chain], height, AppliedMark::Epoch(Height(height)), 10);
+        self.add_entry(
+            CHAINS[chain],
+            height,
+            AppliedMark::Epochs(vec![build_header(height, 0)]),
+            10,
+        );
     }
 
     fn add_checkpoint(&mut self, sequence: u64, heights: [u64; 2]) {
-        let certified_heights = heights.map(Height).to_vec();
-        let mark = CheckpointMark { sequence, time_ms: sequence, certified_heights };
+        self.certify_headers(sequence, heights.map(|height| build_header(height, 0)));
+    }
+
+    fn certify_headers(&mut self, sequence: u64, headers: [HeaderMark; 2]) {
+        let (certified_headers, aggregator_keys) = (headers.map(Some).to_vec(), Vec::new());
+        let mark =
+            CheckpointMark { sequence, time_ms: sequence, certified_headers, aggregator_keys };
         self.add_entry(GroupId::Aggregator, sequence, AppliedMark::Checkpoint(mark), 10);
     }
 
@@ -77,7 +95,11 @@ impl Driver {
     fn store_object(&mut self) -> Option<(u64, Vec<ChainId>)> {
         if let Some(sealed) = self.state.seal_object(NETWORK, self.now) {
             self.log_numbers.push(sealed.header.number);
-            self.stored.apply_changes(sealed.header.catalog);
+            let header = LogHeader::decode_record(&sealed.header.encode_record()).unwrap();
+            if header.has_whole_catalog {
+                self.stored = Catalog::default();
+            }
+            self.stored.apply_changes(header.catalog);
         }
         assert_eq!(self.stored, self.state.catalog);
         self.stored.cut.clone().map(|cut| (cut.sequence, cut.missing_chains))
@@ -144,7 +166,12 @@ fn after_a_gap_a_group_counts_only_once_it_has_a_new_base() {
 #[test]
 fn a_flooding_group_leaves_the_others_their_share() {
     let mut driver = Driver::new();
-    driver.add_entry(CHAINS[0], 1, AppliedMark::Epoch(Height(1)), MAX_PENDING_BYTES);
+    driver.add_entry(
+        CHAINS[0],
+        1,
+        AppliedMark::Epochs(vec![build_header(1, 0)]),
+        MAX_PENDING_BYTES,
+    );
     assert_eq!(CHAINS.map(|group| driver.state.has_capacity(group)), [false, true]);
     driver.store_object();
     assert!(driver.state.has_capacity(CHAINS[0]));
@@ -214,4 +241,120 @@ fn a_lost_object_damages_the_runs_that_need_it() {
     assert_eq!(driver.plan_expiry(0).damaged_runs, [(GroupId::Aggregator, 1)]);
     driver.part_lengths.insert(part, PART_BYTES - 1);
     assert_eq!(driver.plan_expiry(0).damaged_runs, [(GroupId::Aggregator, 1), (CHAINS[0], 1)]);
+}
+
+#[test]
+fn a_height_of_a_lost_history_does_not_count() {
+    for is_archiver_restarted in [false, true] {
+        let mut driver = Driver::new();
+        driver.add_epoch(1, 200);
+        driver.advance_first_chain(1..3, 200);
+        if is_archiver_restarted {
+            let ArchiveState { next_object, settings, .. } = driver.state;
+            driver.state = ArchiveState::new(driver.stored.clone(), next_object, settings);
+        }
+        // The recovery returns chain 1 to an earlier height, and the archiver hears nothing more of it.
+        driver.state.start_run(GroupId::Aggregator, 2, build_position(2));
+        driver.add_base(GroupId::Aggregator);
+        driver.add_epoch(0, 3);
+        for (sequence, height) in [(3, 10), (4, 200)] {
+            driver.certify_headers(sequence, [build_header(3, 0), build_header(height, 1)]);
+            driver.now += Duration::from_secs(1);
+            assert_eq!(driver.store_object(), Some((sequence, vec![ChainId(1)])));
+            assert_eq!(driver.state.list_overdue_groups(driver.now), [CHAINS[1]]);
+        }
+        assert_eq!(driver.stored.complete_cut.unwrap().sequence, 2);
+    }
+}
+
+#[test]
+fn an_epoch_that_a_rebuild_has_replaced_does_not_count() {
+    let mut driver = Driver::new();
+    driver.add_epoch(1, 5);
+    let replacement = HeaderMark { hash_prefix: 7, ..build_header(5, 0) };
+    driver.certify_headers(1, [build_header(0, 0), replacement]);
+    driver.now += Duration::from_secs(1);
+    assert_eq!(driver.store_object(), Some((1, vec![ChainId(1)])));
+}
+
+#[test]
+fn a_restarted_archiver_still_counts_a_silent_chain() {
+    let mut driver = Driver::new();
+    driver.add_epoch(1, 5);
+    driver.advance_first_chain(1..3, 5);
+    let ArchiveState { next_object, settings, .. } = driver.state;
+    driver.state = ArchiveState::new(driver.stored.clone(), next_object, settings);
+    driver.add_checkpoint(3, [2, 5]);
+    assert_eq!(driver.store_object(), Some((3, vec![])));
+}
+
+#[test]
+fn a_chain_that_returns_after_the_retention_needs_no_expired_object() {
+    let mut driver = Driver::new();
+    driver.add_epoch(1, 1);
+    for sequences in [1..20, 20..40] {
+        driver.advance_first_chain(sequences, 1);
+        for group in [GroupId::Aggregator, CHAINS[0]] {
+            driver.add_base(group);
+        }
+    }
+    driver.advance_first_chain(40..42, 1);
+    let expired_names = driver.plan_expiry(u64::MAX).expired_names;
+    driver.log_numbers.retain(|number| !expired_names.contains(&format_log_name(*number)));
+    assert_eq!(driver.log_numbers[..2], [0, 19]);
+
+    driver.add_epoch(1, 2);
+    driver.advance_first_chain(42..43, 2);
+    assert_eq!(driver.plan_expiry(u64::MAX).damaged_runs, []);
+    let base = driver.stored.list_bases(CHAINS[1])[0];
+    assert_eq!(driver.stored.list_object_ranges(CHAINS[1], &base), [0..1, 41..42]);
+    driver.log_numbers.remove(0);
+    assert_eq!(driver.plan_expiry(u64::MAX).damaged_runs, [(CHAINS[1], 1)]);
+}
+
+#[test]
+fn the_last_complete_cut_keeps_the_first_base_of_a_new_run() {
+    let mut driver = Driver::new();
+    driver.advance_first_chain(1..5, 0);
+    driver.state.start_run(CHAINS[0], 2, build_position(7));
+    let needed_part = driver.add_base(CHAINS[0]);
+    driver.advance_first_chain(8..9, 0);
+    driver.advance_first_chain(9..12, 1);
+    driver.add_base(CHAINS[0]);
+    driver.advance_first_chain(12..50, 1);
+    assert_eq!(driver.stored.complete_cut.as_ref().unwrap().sequence, 8);
+    assert!(!driver.plan_expiry(u64::MAX).expired_names.contains(&needed_part));
+}
+
+#[test]
+fn a_chain_beyond_its_share_of_the_link_does_not_hold_the_cut_back() {
+    let mut driver = Driver::new();
+    driver.add_epoch(0, 1);
+    driver.add_checkpoint(1, [1, 0]);
+    driver.add_entry(CHAINS[1], 1, AppliedMark::Epochs(vec![build_header(1, 0)]), 8 << 20);
+    assert_eq!(CHAINS.map(|group| driver.state.has_capacity(group)), [true, false]);
+    driver.add_checkpoint(2, [1, 2]);
+    assert_eq!(driver.store_object(), Some((2, vec![ChainId(1)])));
+    assert_eq!(driver.stored.complete_cut.unwrap().sequence, 1);
+}
+
+#[test]
+fn a_restarted_archiver_adopts_the_recent_entries_that_continue_its_runs() {
+    let mut driver = Driver::new();
+    driver.advance_first_chain(1..3, 0);
+    let mut sections = Vec::new();
+    for height in 3..6 {
+        driver.add_epoch(0, height);
+        driver.add_epoch(1, height);
+        sections.extend(driver.state.take_recent_sections());
+        assert!(driver.state.take_recent_sections().is_empty());
+    }
+    // Chain 1's second section is lost.
+    sections.remove(3);
+    let ArchiveState { next_object, settings, .. } = driver.state;
+    driver.state = ArchiveState::new(driver.stored.clone(), next_object, settings);
+    sections.into_iter().for_each(|section| driver.state.adopt_recent_section(section));
+    assert_eq!(CHAINS.map(|group| driver.state.count_pending_bytes(group)), [30, 10]);
+    driver.store_object();
+    assert_eq!(CHAINS.map(|group| driver.stored.tails[&group].position.index), [5, 3]);
 }

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io, thread};
 
-use buttonwood_archiver::{ArchiveError, ArchiveReader, ChunkSink};
+use buttonwood_archiver::{ArchiveError, ArchiveReader, ChunkSink, open_own_branch};
 use buttonwood_chain::check_backup_holds_header;
-use buttonwood_protocol::{ChainGenesis, Checkpoint, EpochHeader, GroupId, NetworkId, NodeId};
+use buttonwood_protocol::{
+    ChainGenesis, Checkpoint, EpochHeader, GroupId, KeyHolder, NetworkId, NodeId,
+};
 use buttonwood_replication::export_directory;
 use buttonwood_runtime::{Host, ObjectStore};
 use buttonwood_storage::{ColdSegment, DataDirectory, DirectoryIdentity};
@@ -117,7 +119,9 @@ fn convert_archive_error(error: ArchiveError) -> BackupError {
         ArchiveError::Output(error) => {
             Err::<(), _>(error).with_action("write a copy from the log archive").unwrap_err().into()
         }
-        ArchiveError::OtherNetwork(_) => BackupError::Invalid(error.to_string()),
+        ArchiveError::OtherNetwork(_) | ArchiveError::UnknownRecovery { .. } => {
+            BackupError::Invalid(error.to_string())
+        }
         error => BackupError::Archive(error),
     }
 }
@@ -247,6 +251,9 @@ impl CopySet {
         let node = deployment.load_node(NodeId::Archiver)?;
         let store = node.attach_object_store(Host::real()).get_object_store().cloned();
         let store = store.expect("a validated archiver has an object store");
+        let keys = deployment.read_registry()?.list_keys(KeyHolder::Aggregator);
+        let store =
+            open_own_branch(store, self.network, &keys).await.map_err(convert_archive_error)?;
         let reader = ArchiveReader::open_with(store, self.network, skips_unreadable_objects).await;
         let reader = reader.map_err(convert_archive_error)?;
         if let Some(cut) = reader.get_cut() {

@@ -42,6 +42,13 @@ pub async fn has_log_entries(directory: &DataDirectory) -> Result<bool, Replicat
     Ok(inspect_log(directory)?.may_have_entries || open_for_reading(directory).await?.2 > 0)
 }
 
+/// Returns the index of the last entry that the history of an imported backup has inherited, or 0. Its log
+/// cannot be ended before that.
+pub async fn read_history_start(directory: &DataDirectory) -> Result<u64, ReplicationError> {
+    let history = open_for_reading(directory).await?.1.get_history().unwrap_or_default().history;
+    Ok(history.get_base_log_id().map_or(0, |id| id.index))
+}
+
 pub(super) fn open_undamaged_store(
     directory: &DataDirectory,
 ) -> Result<Option<Store>, ReplicationError> {

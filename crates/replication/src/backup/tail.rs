@@ -1,7 +1,7 @@
 //! The stream with which the archiver follows a replica's applied entries, and its client.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Height, NodeId};
+use buttonwood_protocol::{EpochHeader, Hash, Height, NodeId, PublicKey, RegistryVersion};
 use buttonwood_transport::{Endpoint, Receiver, Sender, Service};
 
 use crate::MAX_COMMAND_BYTES;
@@ -13,16 +13,35 @@ pub(super) const MAX_BATCH_BYTES: usize = 1 << 20;
 /// What a state machine has reached after the entries that it has applied.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AppliedMark {
-    Epoch(Height),
+    /// A chain's headers whose certificates it has not stored, or else its last one. In ascending order.
+    Epochs(Vec<HeaderMark>),
     Checkpoint(CheckpointMark),
+}
+
+/// Identifies a header. Its height does not: a recovery, a rebuild and an abandonment use heights again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderMark {
+    pub height: Height,
+    pub registry_version: RegistryVersion,
+    pub hash_prefix: u64,
+}
+
+impl HeaderMark {
+    /// `hash` is that of `header`.
+    pub fn new(header: &EpochHeader, hash: &Hash) -> Self {
+        let hash_prefix = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
+        Self { height: header.height, registry_version: header.registry_version, hash_prefix }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CheckpointMark {
     pub sequence: u64,
     pub time_ms: u64,
-    /// By chain id.
-    pub certified_heights: Vec<Height>,
+    /// By chain id. `None` for a retired chain, which no recovery needs.
+    pub certified_headers: Vec<Option<HeaderMark>>,
+    /// Oldest first.
+    pub aggregator_keys: Vec<PublicKey>,
 }
 
 /// Names one committed entry of a group.

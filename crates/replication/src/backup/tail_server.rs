@@ -64,7 +64,9 @@ async fn find_start(context: &ReplicaContext, request: TailRequest) -> Result<Lo
     loop {
         wait_until_applied(context, min_index).await?;
         let applied_id = read_applied_mark(context).await.0.ok_or("the replica has no state")?;
-        let history_id = history.get_id();
+        let history = history.get_report().state.stored.history;
+        let (history_id, is_irrevocable) =
+            (history.get_id(), history.is_irrevocable_at(applied_id.index));
         min_index = applied_id.index + 1;
         match request.last_position.filter(|position| position.history_id == history_id) {
             Some(position) if position.index > applied_id.index => min_index = position.index,
@@ -74,7 +76,7 @@ async fn find_start(context: &ReplicaContext, request: TailRequest) -> Result<Lo
             {
                 return Ok(position);
             }
-            None if !request.accepts_revocable_history && !history.is_irrevocable() => {}
+            None if !request.accepts_revocable_history && !is_irrevocable => {}
             _ => return Ok(LogPosition::new(history_id, applied_id)),
         }
     }

@@ -75,6 +75,11 @@ impl History {
         self.irrevocable_log_id > self.current.base_log_id
     }
 
+    /// Returns whether the current branch has an irrevocable entry at or before `log_index`.
+    pub fn is_irrevocable_at(&self, log_index: u64) -> bool {
+        self.is_irrevocable() && self.irrevocable_log_id.is_some_and(|id| id.index <= log_index)
+    }
+
     /// Returns whether the last branch with an irrevocable entry is known to end at or before `log_index`.
     pub fn is_revocable_after(&self, log_index: u64) -> bool {
         let bases = self.ancestors.iter().chain([&self.current]).filter_map(|it| it.base_log_id);

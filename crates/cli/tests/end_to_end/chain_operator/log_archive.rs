@@ -22,7 +22,7 @@ impl Network {
     }
 
     /// Kills the replicas, and moves their data to `lost/NODE/data`.
-    fn remove_disks(&self, nodes: Vec<NodeId>) {
+    pub(super) fn remove_disks(&self, nodes: Vec<NodeId>) {
         self.cluster.kill_nodes(&nodes).unwrap();
         for node in nodes {
             fs::create_dir_all(self.get_lost_path(node)).unwrap();
@@ -42,7 +42,7 @@ impl Network {
         }
     }
 
-    fn recover_from_backup(&self) {
+    pub(super) fn recover_from_backup(&self) {
         self.run("host restore --bundle . --data-directory nodes backup").expect_json();
         list_all_replicas().into_iter().for_each(|node| self.cluster.start_node(node).unwrap());
         self.accept_loss();
@@ -53,7 +53,7 @@ impl Network {
         self.run_on_node(&format!("rebuild {arguments}"), get_replica(1, 0))
     }
 
-    fn assemble_backup(&self, arguments: &str) -> Outcome {
+    pub(super) fn assemble_backup(&self, arguments: &str) -> Outcome {
         self.run(&format!("deploy assemble-backup --deployment . --output-directory {arguments}"))
     }
 }
@@ -226,24 +226,31 @@ fn a_zone_with_a_majority_needs_consent_unless_it_is_the_only_one() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_early_copy_of_the_deployment_does_not_reset_an_archived_network() {
-    let server = SeaweedFs::start();
+    let mut server = SeaweedFs::start();
     let network = start_network(&server).await;
     let paid = Payments::start(&network).stop().await;
     network.wait_for_archived_cut();
     let marker = network.directory.path().join("operator/uninitialized");
-    let initialize = || {
+    let initialize = |options: &str| {
         fs::write(&marker, "").unwrap();
-        network.run("deploy init --force --deployment .")
+        network.run(&format!("deploy init --force --deployment .{options}"))
     };
     // As after an interruption.
-    initialize().expect_json();
+    initialize("").expect_json();
 
     network.remove_disks(list_all_replicas());
     network.cluster.kill_node(NodeId::Archiver).unwrap();
+    server.kill_process();
     for node in list_all_replicas().into_iter().chain([NodeId::Archiver]) {
         network.cluster.start_node(node).unwrap();
     }
-    initialize().expect_error(3, "CHANGE_REFUSED", "was initialized before");
+    initialize(" --timeout-seconds 5").expect_error(
+        4,
+        "NOT_READY",
+        "the archiver to read its store",
+    );
+    server.start_process();
+    initialize("").expect_error(3, "CHANGE_REFUSED", "was initialized before");
 
     network.cluster.kill_nodes(&list_all_replicas()).unwrap();
     network.assemble_backup("backup").expect_json();

@@ -127,8 +127,18 @@ impl SeaweedFs {
     }
 
     fn connect_to_prefix(&self, credential_group: &str, prefix: String) -> S3Store {
+        self.connect_to_endpoint(self.get_endpoint(), credential_group, prefix)
+    }
+
+    /// `endpoint` forwards to this server.
+    pub fn connect_to_endpoint(
+        &self,
+        endpoint: String,
+        credential_group: &str,
+        prefix: String,
+    ) -> S3Store {
         let location = S3Location {
-            endpoint: self.get_endpoint(),
+            endpoint,
             region: "us-east-1".to_owned(),
             bucket: "history".to_owned(),
             prefix,
