@@ -118,6 +118,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [A leader that cannot do its job](replication/leader-fitness.md)
 - [Leadership follows speed](replication/leadership-follows-speed.md)
 - [The log archive, and recoveries from what is left](replication/log-archive.md)
+- [Branches of the log archive](replication/archive-branches.md)
 - [The log's envelope](replication/log-envelope.md)
 - [Restarting every replica at once](replication/mass-restart.md)
 - [A reboot beside a dead host](replication/reboot-beside-a-dead-host.md)
@@ -415,3 +416,13 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H227: a replica's own port ignored a wait's timeout](bugs/H227-replica-ignores-wait-timeout.md)
 - [H240: a batch of costly signatures timed out at the fixed cadence](bugs/H240-costly-batch-at-fixed-cadence.md)
 - [S207: a lying chain escaped its outflow limit](bugs/S207-outflow-limit-refills-from-1970.md)
+- [L200: a log archive of five minutes could not be read](bugs/L200-archive-listing-limit.md)
+- [L201: the surviving disk had flushed past every cut](bugs/L201-flush-after-site-loss.md)
+- [L202: the archive counted the heights of a lost history](bugs/L202-archive-counts-lost-heights.md)
+- [L205: one altered upload left a gap under complete cuts](bugs/L205-altered-upload.md)
+- [L206: a rehearsal took over the network's log archive](bugs/L206-rehearsal-overwrites-archive.md)
+- [Two ways in which the log archive lost a base](bugs/L-archive-catalog-losses.md)
+- [H130: the archive lacks a lost chain's last certified epochs](bugs/H130-archive-lacks-last-epoch.md)
+- [H215: no cut for a minute after a recovery](bugs/H215-base-waits-for-lost-entries.md)
+- [H226: a chain that returned after the retention counted as damaged](bugs/H226-returning-chain-reported-damaged.md)
+- [S211: one chain's log aged the cut for all](bugs/S211-log-flood-ages-cut.md)

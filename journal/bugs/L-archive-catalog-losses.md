@@ -12,3 +12,6 @@ but a group whose run had just restarted needed a later one.
 **Cost.** A few bytes in each log object.
 
 **Test.** `a_young_archive_has_every_base_without_any_one_log_object` and `the_last_complete_cut_keeps_the_first_base_of_a_new_run`.
+
+**A third,** found by the simulation's new invariant (seed 8): a copy of a recovered aggregator offered cuts from before its history began, at which its log cannot be ended. The assembly failed if such a cut was the newest
+with every chain. `list_cut_choices` now skips them, and the earlier history's copy offers them.

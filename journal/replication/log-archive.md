@@ -78,13 +78,13 @@ an entry that arrived after the delay is applied. A halted aggregator therefore 
 
 Another model tested a devnet of three chains with SeaweedFS, at about 30 transfers/s, against an exact ledger. It covered rebuilds after kills under load and from exports, the loss of every disk (0.87 s lost), a second
 disaster just after `accept-loss`, flipped and deleted objects, damaged and discarded disks, returning disks, and kills of the archiver, the store and `assemble-backup`. It found no loss, double credit or wrong answer.
-Deleting the object that first listed the bases of a 6 s old archive left no usable copy: only the next whole catalog repeats that list. Not tested: `replace-host`, members' and closed chains, and key rotations.
+Deleting the object that first listed the bases of a 6 s old archive left no usable copy: only the next whole catalog repeated that list ([since fixed](../bugs/L-archive-catalog-losses.md)). Not tested: `replace-host`, members' and closed chains, and key rotations.
 
 ## What stands in the way
 
 - **One process and one object.** It writes and reads back each second in turn, and holds 128 MiB. That bounds it near 100 MB/s by construction, and 200,000 transfers/s may need more. It was not measured there. The next step is several archivers, each with its own groups.
-- **A base is the whole local state.** A group with 100 GB gets one every two to five days, and its recovery replays that much log. Five minutes hold only for a young or quiet chain. It needs incremental tables.
-- **A lost chain's last epoch.** The certificate does not wait for the archive, so a power loss can leave the header out of reach. Zero loss needs the archiver's acknowledgement first.
+- **A base is the whole local state.** A group with 100 GB gets one every two to five days, and its recovery replays that much log. Five minutes hold only for a young or quiet chain. It needs incremental tables (H131). More frequent whole bases are no fix: the log to replay is already bounded by the base's size, and 100 GB take over five minutes to download at 300 MB/s.
+- **A lost chain's last epoch.** The certificate does not wait for the archive, so a power loss can leave the header out of reach. Zero loss needs the archiver's acknowledgement first ([H130](../bugs/H130-archive-lacks-last-epoch.md)).
 - **Recorded generations were not built.** The three detectors of a recovery remain.
 
 ## The first drill at 300 chains found that no large archive could be read
