@@ -31,7 +31,7 @@ use futures::{FutureExt, StreamExt};
 pub use links::MAX_RELAYER_OUTAGE;
 pub use monitor::DeliveryMonitor;
 pub use ports::*;
-pub use return_budget::{MAX_PERIOD_RETURNS, ReturnBudget};
+pub use return_budget::{MAX_RETURNS_PER_SECOND, ReturnBudget};
 use tokio::sync::{broadcast, watch};
 
 use crate::links::{Links, Senders};

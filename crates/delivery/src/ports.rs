@@ -3,11 +3,8 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{
-    Certificate, ChainId, ClaimBundle, ClaimedExit, Gap, Height, Position, Registry,
-};
+use buttonwood_protocol::{Certificate, ChainId, ClaimBundle, Gap, Height, Position, Registry};
 
-use crate::ranges::append_range;
 use crate::{ExitLog, FilterId};
 
 /// A certified epoch of the source.
@@ -30,7 +27,7 @@ pub struct DeliveryProgress {
     /// By destination, the first position that is not acknowledged.
     pub unacknowledged: Vec<(ChainId, Position)>,
     pub held: Vec<(ChainId, HeldExits)>,
-    /// Each covers the exits that wait for that destination's budget of returns.
+    /// Each covers the returnable ones among the held exits, which wait for the destination's budget of returns.
     pub postponed: Vec<(ChainId, Gap)>,
 }
 
@@ -85,20 +82,13 @@ pub enum DeliveryOutcome {
     Dropped,
 }
 
-/// The returnable exits of a bundle that the destination can neither credit nor return yet.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// What the destination's budget of returns has done to a bundle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PostponedExits {
+    /// The exits that it has left unclaimed.
     pub count: usize,
-    /// In ascending order.
-    pub ranges: Vec<Gap>,
-}
-
-impl PostponedExits {
-    /// `exit` follows those that were added before.
-    pub fn add_exit(&mut self, exit: &ClaimedExit) {
-        self.count += 1;
-        append_range(&mut self.ranges, Gap { start: exit.range_start, end: exit.position.next() });
-    }
+    /// Each source's share of it, a second, if the bundle has needed any.
+    pub share: Option<u16>,
 }
 
 /// The claim queue and committed state of a destination.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use buttonwood_protocol::{Gap, Position};
 
-const CLASS_COUNT: usize = 4;
+const CLASS_COUNT: usize = 5;
 
 #[cfg(test)]
 thread_local! {
@@ -183,7 +183,7 @@ mod tests {
 
     impl Classified for u32 {
         fn get_classes(&self) -> [bool; CLASS_COUNT] {
-            [*self == 0, *self >= 10, true, false]
+            [*self == 0, *self >= 10, true, false, false]
         }
     }
 

@@ -178,12 +178,6 @@ pub enum PeerMessage {
     Committed(Vec<Gap>),
     /// The bundle of this range was invalid or dropped.
     Rejected(Gap),
-    /// The exits of these ranges wait for a [`Self::ReturnGrant`].
-    Postponed(Vec<Gap>),
-    /// The source has exits that wait for one.
-    ReturnOffer,
-    /// The source may send this many of them.
-    ReturnGrant(u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -195,16 +189,14 @@ pub struct Acknowledgement {
     pub filter_id: FilterId,
     /// Set if the destination has examined only part of the notice.
     pub is_truncated: bool,
+    /// How many returnable exits that its filter refuses the source may send a second, if it has had any.
+    pub return_share: Option<u16>,
 }
 
 impl PeerMessage {
     pub fn get_ranges(&self) -> &[Gap] {
         match self {
-            Self::Notice(ranges)
-            | Self::Missing(ranges, _)
-            | Self::Committed(ranges)
-            | Self::Postponed(ranges) => ranges,
-            Self::ReturnOffer | Self::ReturnGrant(_) => &[],
+            Self::Notice(ranges) | Self::Missing(ranges, _) | Self::Committed(ranges) => ranges,
             Self::Acknowledgement(acknowledgement) => &acknowledgement.claimed,
             Self::Rejected(range) => std::slice::from_ref(range),
         }

@@ -71,10 +71,11 @@ fn try_seed(arguments: &Arguments, seed: u64) -> Result<Report, String> {
         has_controller: arguments.placement,
         has_recovery: arguments.recovery,
         has_upgrade: arguments.upgrade,
-        has_returns: arguments.returns,
         has_wallet_keys: arguments.wallet_keys,
         ..Configuration::draw(seed)
     };
+    let configuration =
+        if arguments.returns { configuration.with_returns() } else { configuration };
     let configuration =
         if arguments.retirement { configuration.with_retirement() } else { configuration };
     let configuration =

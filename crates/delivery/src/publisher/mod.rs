@@ -5,6 +5,7 @@ mod item_budget;
 mod pair;
 mod recent_epochs;
 mod relayer_comparison;
+mod return_pacer;
 mod routers;
 mod state;
 #[cfg(test)]

@@ -1,8 +1,13 @@
 //! A source's unacknowledged exits to one destination.
 //!
-//! The invariant: each deliverable exit that the publisher knows of is in `ranges`, `held` or `postponed`,
-//! or claimed in a certified epoch. So a position leaves these only in [`Pair::remove_claimed`], on a gateway's
-//! word, and in [`Pair::take_bundle`] and [`Pair::remove_unsent`], on the source's own history.
+//! The invariants:
+//! - Each deliverable exit that the publisher knows of is in `ranges` or `held`, or claimed in a certified epoch.
+//!   So a position leaves these only in [`Pair::remove_claimed`], on a gateway's word, and in
+//!   [`Pair::take_bundle`] and [`Pair::remove_unsent`], on the source's own history.
+//! - A returnable exit that the filter refuses is *postponed*, unless the source is blocked. It is in `ranges` or
+//!   in the span of `returns`, and only a *paced* range sends it.
+//! - `held` covers that span and the paced ranges, and its filter refuses each unclaimed exit in the latter. So no
+//!   accepted exit waits for the budget of returns, and releasing `held` releases them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +18,7 @@ use tokio::time::Instant;
 
 use super::bundling::{EncodedBundle, ExitRun};
 use super::item_budget::ItemBudget;
+use super::return_pacer::{PostponedSpan, ReturnPacer};
 use crate::filter::FilterRefusal;
 use crate::ranges::{Classified, RangeMap, span_ranges};
 use crate::wire::{MAX_MESSAGE_RANGES, PeerMessage, RouterItem};
@@ -33,6 +39,13 @@ const BACKLOG_EPOCHS: u64 = 8;
 /// While both wait, a backlog keeps this fraction of the window, and younger exits keep the second.
 const BACKLOG_RESERVE_DIVISOR: u64 = 4;
 const RECENT_RESERVE_DIVISOR: u64 = 8;
+/// Postponed exits have this much credit in flight, which covers their acknowledgements' delay.
+const PACED_CREDIT: u64 = CREDIT_WINDOW / 4;
+/// One in this many look-ups for older exits serves the latest of a backlog, which a fault may just have delayed.
+/// Every second one serves the postponed exits first.
+const LOOKUP_TURN_COUNT: usize = 4;
+/// A backlog keeps a range for each such interval, so that its latest exits can be found.
+const BACKLOG_RANGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A range of unknown state is cut into pieces that grow by this factor towards its start, so that the
 /// gaps of old manual exits delay no recent exit.
 const PIECE_GROWTH: u64 = 16;
@@ -75,20 +88,31 @@ struct Range {
     is_unconfirmed: bool,
     /// It is unsent, but may hold only manual exits or none. No look-up starts until the index has trimmed it.
     is_untrimmed: bool,
-    /// It was released from `postponed`, so each of its returnable exits needs a grant.
-    needs_grant: bool,
+    /// It was filled from the span of postponed exits, where the pair had no other range.
+    is_paced: bool,
 }
 
-/// The classes of a [`Range`]. A released one needs a grant and is not sent.
+/// Each class has its own credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ExitClass {
+    Recent,
+    Backlog,
+    Paced,
+}
+
+/// The classes of a [`Range`]. A pending one is paced, and may have exits that are not sent.
 const UNSENT: usize = 0;
 const SUSPECT: usize = 1;
-const RELEASED: usize = 2;
-const UNTRIMMED: usize = 3;
+const UNTRIMMED: usize = 2;
+const PACED: usize = 3;
+const PENDING: usize = 4;
 
 impl Classified for Range {
-    fn get_classes(&self) -> [bool; 4] {
-        let is_released = self.needs_grant && !matches!(self.state, RangeState::Sent(_));
-        [self.is_unsent(), self.is_suspect, is_released, self.is_unsent() && self.is_untrimmed]
+    fn get_classes(&self) -> [bool; 5] {
+        let (is_unsent, is_paced) = (self.is_unsent(), self.is_paced);
+        let is_unanswered = self.state == RangeState::Unknown && !self.is_unconfirmed;
+        let is_pending = is_paced && (is_unsent || is_unanswered);
+        [is_unsent, self.is_suspect, is_unsent && self.is_untrimmed, is_paced, is_pending]
     }
 }
 
@@ -104,22 +128,26 @@ impl Range {
             is_suspect,
             is_unconfirmed,
             is_untrimmed,
-            needs_grant: false,
+            is_paced: false,
         }
     }
 
     fn change_state(self, state: RangeState, now: Instant) -> Self {
         let is_untrimmed = self.state == RangeState::Unknown;
-        let Self { created_at, needs_grant, .. } = self;
-        Self { created_at, is_untrimmed, needs_grant, ..Self::new(state, self.is_new, now) }
+        let Self { created_at, is_paced, .. } = self;
+        Self { created_at, is_untrimmed, is_paced, ..Self::new(state, self.is_new, now) }
     }
 
     fn is_unsent(&self) -> bool {
         self.state == RangeState::Unsent
     }
 
-    fn is_backlog(&self, now: Instant) -> bool {
-        !self.is_new || self.created_at + BACKLOG_AGE <= now
+    fn get_exit_class(&self, now: Instant) -> ExitClass {
+        match self.is_new && now < self.created_at + BACKLOG_AGE {
+            _ if self.is_paced => ExitClass::Paced,
+            true => ExitClass::Recent,
+            false => ExitClass::Backlog,
+        }
     }
 }
 
@@ -130,22 +158,22 @@ pub(super) struct Selection<'a> {
     pub listed_tokens: &'a BTreeSet<TokenId>,
     pub relayer: NodeId,
     pub window: u64,
-    pub is_backlog: bool,
+    pub class: ExitClass,
 }
 
 #[derive(Default)]
 pub(super) struct Pair {
     ranges: RangeMap<Range>,
     pub held: Option<HeldExits>,
-    /// Covers the returnable exits that wait for the destination's budget of returns.
-    pub postponed: Option<Gap>,
-    /// How many of those the destination has allowed, and the offers since it last did.
-    return_grant: usize,
-    pub unanswered_offer_count: usize,
-    /// By the position of its first exit, the credit of each bundle in flight, and whether it is a backlog's.
-    credits: BTreeMap<Position, (u64, bool)>,
-    /// Their sums, indexed by that flag.
-    credit_sums: [u64; 2],
+    /// Whether `held` may have an exit that is not postponed. Otherwise it ends with the last of those.
+    has_final_held: bool,
+    pub returns: ReturnPacer,
+    /// By the position of its first exit, the credit of each bundle in flight.
+    credits: BTreeMap<Position, (u64, ExitClass)>,
+    /// Their sums, by class.
+    credit_sums: [u64; 3],
+    /// The look-ups for older exits since the last loss.
+    lookup_turn: usize,
     /// The end and the length of the last run that was published.
     published_end: Position,
     last_run_length: u64,
@@ -182,7 +210,7 @@ pub(super) struct Pair {
 
 impl Pair {
     pub fn is_empty(&self) -> bool {
-        self.ranges.is_empty() && self.held.is_none() && self.postponed.is_none()
+        self.ranges.is_empty() && self.held.is_none()
     }
 
     /// Returns whether exits may go under the cached filter. `may_filter` if the relayer may have seen another.
@@ -218,49 +246,69 @@ impl Pair {
 
     /// Like [`Self::get_first_position`], without the ranges that [`Self::compute_postponed_span`] covers.
     pub fn find_first_prompt_position(&self) -> Option<Position> {
-        self.ranges.iter().find(|(_, range)| !range.needs_grant).map(|(gap, _)| gap.start)
+        self.ranges.iter().find(|(_, range)| !range.is_paced).map(|(gap, _)| gap.start)
     }
 
-    /// Returns a range that covers every exit that needs a grant, or has had one and is unacknowledged.
+    /// Like [`Self::get_first_position`], with all postponed exits.
+    pub fn find_first_waiting_position(&self) -> Option<Position> {
+        let span_start = self.returns.get_span().map(|span| span.range.start);
+        self.get_first_position().into_iter().chain(span_start).min()
+    }
+
+    /// Returns a range that covers every postponed exit that is in no other than a paced range.
     pub fn compute_postponed_span(&self) -> Option<Gap> {
-        let released = self.ranges.iter().filter(|(_, range)| range.needs_grant);
-        released.map(|(gap, _)| gap).chain(self.postponed).reduce(span_ranges)
+        let ranges = self.ranges.has_class(PACED).then(|| self.ranges.iter()).into_iter().flatten();
+        let paced = ranges.filter(|(_, range)| range.is_paced).map(|(gap, _)| gap);
+        paced.chain(self.returns.get_span().map(|span| span.range)).reduce(span_ranges)
     }
 
-    fn has_released_range(&self) -> bool {
-        self.ranges.has_class(RELEASED)
+    /// Returns `held`, without the postponed exits that are claimed if it has no others.
+    pub fn compute_stored_held(&self) -> Option<HeldExits> {
+        let held = self.held?;
+        let range = if self.has_final_held { held.range } else { self.compute_postponed_span()? };
+        Some(HeldExits { range, ..held })
     }
 
-    pub fn needs_return_grant(&self) -> bool {
-        self.postponed.is_some() || self.has_released_range()
-    }
-
-    /// Examines the postponed exits again, once those that were released before are sent.
-    pub fn record_return_grant(&mut self, count: usize, now: Instant) {
-        (self.return_grant, self.unanswered_offer_count) = (count, 0);
-        if !self.has_released_range()
-            && let Some(bounds) = self.postponed.take()
-        {
-            self.fill_unknown(bounds, true, now);
-        }
-    }
-
-    /// The destination has left the exits of `postponed` unclaimed, for lack of budget.
-    pub fn record_postponed(&mut self, postponed: &[Gap], now: Instant) {
-        let is_sent = |range: &Range| matches!(range.state, RangeState::Sent(_));
-        for &bounds in postponed {
-            let parts = self.ranges.iterate_overlaps(bounds).filter(|(_, range)| is_sent(range));
-            for part in Vec::from_iter(parts.map(|(part, _)| part)) {
-                self.return_credit(part);
-                self.add_postponed(part);
+    /// Takes the results of [`Self::compute_stored_held`] and [`Self::compute_postponed_span`].
+    pub fn restore_held(&mut self, held: Option<HeldExits>, postponed: Option<Gap>, now: Instant) {
+        // If they are equal, each exit of `held` is examined again.
+        (self.held, self.has_final_held) = (held, held.map(|it| it.range) != postponed);
+        self.is_filter_stale = held.is_some_and(|it| it.filter_id != FilterId::default());
+        match postponed {
+            Some(span) if held.is_some_and(|it| span_ranges(it.range, span) == it.range) => {
+                self.returns.add_span(PostponedSpan {
+                    range: span,
+                    created_at: now,
+                    is_new: false,
+                });
             }
-            self.ranges.replace_parts(bounds, is_sent, |_| None);
+            // Release 0.4.0 also postponed accepted exits, and stored no filter with them.
+            Some(span) => self.add_unknown(span, now),
+            None => {}
         }
-        self.limit_range_count(now);
     }
 
-    fn add_postponed(&mut self, range: Gap) {
-        self.postponed = Some(self.postponed.map_or(range, |earlier| span_ranges(earlier, range)));
+    /// Asks the destination about the next postponed exits, once the earlier ones are sent.
+    pub fn advance_postponed(&mut self, now: Instant) {
+        if self.held.is_none() {
+            return;
+        }
+        if !self.ranges.has_class(PENDING)
+            && let Some(PostponedSpan { range: prefix, created_at, is_new }) =
+                self.returns.take_prefix()
+        {
+            let unknown = Range::new(RangeState::Unknown, is_new, now);
+            self.ranges.fill_range(
+                prefix,
+                Range { created_at, is_suspect: true, is_paced: true, ..unknown },
+            );
+            self.limit_range_count(now);
+        }
+        if !(self.has_final_held || self.ranges.has_class(PACED))
+            && self.returns.get_span().is_none()
+        {
+            self.held = None;
+        }
     }
 
     /// Returns a position in the first epoch that may have to be sent again.
@@ -273,8 +321,9 @@ impl Pair {
 
     /// A range that an earlier sequencer may have published counts as older by `inherited_age`.
     pub fn get_max_age(&self, inherited_age: Duration, now: Instant) -> Option<Duration> {
-        let ranges = self.ranges.iter().map(|(_, range)| range).filter(|range| !range.needs_grant);
-        ranges.map(|it| now - it.created_at + inherited_age * u32::from(!it.is_new)).max()
+        let origins = self.ranges.iter().map(|(_, range)| (range.created_at, range.is_new));
+        let origins = origins.chain(self.returns.get_span().map(|it| (it.created_at, it.is_new)));
+        origins.map(|(time, is_new)| now - time + inherited_age * u32::from(!is_new)).max()
     }
 
     /// Adds the automatic exits of a newly certified epoch, and returns the range that it has added.
@@ -306,13 +355,13 @@ impl Pair {
         let credit: u64 = bundles.iter().map(|it| compute_bundle_credit(it.exit_count)).sum();
         if self.has_unsent_range()
             || bundles[0].range.start < self.ranges.get_end()
-            || credit > self.compute_free_credit(false, window, now)
+            || credit > self.compute_free_credit(ExitClass::Recent, window, now)
         {
             return false;
         }
         for bundle in bundles {
             self.ranges.fill_range(bundle.range, Range::new(RangeState::Sent(relayer), true, now));
-            self.take_credit(bundle.first_position, bundle.exit_count, false);
+            self.take_credit(bundle.first_position, bundle.exit_count, ExitClass::Recent);
         }
         self.published_end = bundles[bundles.len() - 1].range.end;
         self.last_run_length = bundles.iter().map(|bundle| bundle.exit_count as u64).sum();
@@ -320,22 +369,18 @@ impl Pair {
         true
     }
 
-    fn take_credit(&mut self, first_position: Position, exit_count: usize, is_backlog: bool) {
+    fn take_credit(&mut self, first_position: Position, exit_count: usize, class: ExitClass) {
         let credit = compute_bundle_credit(exit_count);
-        let (held_credit, is_backlog) =
-            self.credits.entry(first_position).or_insert((0, is_backlog));
+        let (held_credit, class) = self.credits.entry(first_position).or_insert((0, class));
         *held_credit += credit;
-        self.credit_sums[usize::from(*is_backlog)] += credit;
+        self.credit_sums[*class as usize] += credit;
     }
 
-    /// The destination is asked about `bounds` in the next urgent notice.
-    pub fn add_unknown(&mut self, bounds: Gap, now: Instant) {
-        self.fill_unknown(bounds, false, now);
-    }
-
-    fn fill_unknown(&mut self, mut bounds: Gap, needs_grant: bool, now: Instant) {
-        let range =
-            Range { is_suspect: true, needs_grant, ..Range::new(RangeState::Unknown, false, now) };
+    /// The destination is asked about `bounds` in the next urgent notice. It may have accepted exits.
+    pub fn add_unknown(&mut self, mut bounds: Gap, now: Instant) {
+        let replace = |range| Some(Range { is_paced: false, ..range });
+        self.ranges.replace_parts(bounds, |range| range.is_paced, replace);
+        let range = Range { is_suspect: true, ..Range::new(RangeState::Unknown, false, now) };
         let mut length = LAST_PIECE_POSITIONS;
         while bounds.start < bounds.end {
             let start = bounds.start.max(Position(bounds.end.0.saturating_sub(length)));
@@ -346,28 +391,32 @@ impl Pair {
         self.limit_range_count(now);
     }
 
-    /// Examines the held exits again.
+    /// Examines the held exits again, with the postponed ones.
     pub fn release_held(&mut self, now: Instant) {
         if let Some(held) = self.held.take() {
+            self.returns.clear_span();
             self.add_unknown(held.range, now);
         }
     }
 
-    /// Returns the credit that further bundles of a backlog, or of younger exits, may take.
-    fn compute_free_credit(&self, is_backlog: bool, window: u64, now: Instant) -> u64 {
-        let [recent_credit, backlog_credit] = self.credit_sums;
-        let free_credit = window.saturating_sub(recent_credit + backlog_credit);
+    /// Returns the credit that further bundles of `class` may take.
+    fn compute_free_credit(&self, class: ExitClass, window: u64, now: Instant) -> u64 {
+        let [recent_credit, backlog_credit, paced_credit] = self.credit_sums;
+        let free_credit = window.saturating_sub(recent_credit + backlog_credit + paced_credit);
+        if class == ExitClass::Paced {
+            return free_credit.min(PACED_CREDIT.saturating_sub(paced_credit));
+        }
         let max_backlog_credit = BACKLOG_CREDIT + BACKLOG_EPOCHS * self.last_run_length;
         let backlog_reserve = max_backlog_credit.min(window / BACKLOG_RESERVE_DIVISOR);
         let reserve = backlog_reserve.saturating_sub(backlog_credit);
-        if is_backlog {
+        if class == ExitClass::Backlog {
             let shared = free_credit.saturating_sub(window / RECENT_RESERVE_DIVISOR);
             let max_credit = max_backlog_credit.saturating_sub(backlog_credit);
             return shared.max(reserve).min(free_credit).min(max_credit);
         }
         // With this much free credit the reserve limits no bundle, which saves the search.
         let has_backlog = free_credit < reserve + compute_bundle_credit(MAX_BUNDLE_EXITS)
-            && self.iterate_unsent().any(|(_, range)| range.is_backlog(now));
+            && self.iterate_unsent().any(|(_, it)| it.get_exit_class(now) == ExitClass::Backlog);
         free_credit.saturating_sub(if has_backlog { reserve } else { 0 })
     }
 
@@ -380,21 +429,33 @@ impl Pair {
         self.ranges.has_class(UNSENT)
     }
 
-    /// Returns the oldest recent range that there is credit for, or else the backlog's oldest.
-    pub fn find_lookup(&self, window: u64, now: Instant) -> Option<Gap> {
-        let mut oldest = [None::<(Instant, Gap)>; 2];
-        let is_ready = |it: &Range| !it.is_untrimmed && (!it.needs_grant || self.return_grant > 0);
-        for (gap, range) in self.iterate_unsent().filter(|(_, range)| is_ready(range)) {
-            let found = &mut oldest[usize::from(range.is_backlog(now))];
-            if found.is_none_or(|(created_at, _)| range.created_at < created_at) {
+    /// Returns the oldest recent range that there is credit for, or else the older one whose turn it is.
+    pub fn find_lookup(&self, window: u64, now: Instant) -> Option<(Gap, ExitClass)> {
+        use ExitClass::*;
+        let mut candidates = [None::<(Instant, Gap)>; 3];
+        for (gap, range) in self.iterate_unsent().filter(|(_, range)| !range.is_untrimmed) {
+            let class = range.get_exit_class(now);
+            let found = &mut candidates[class as usize];
+            if found.is_none_or(|(created_at, _)| range.created_at < created_at)
+                || (class, self.lookup_turn) == (Backlog, 0)
+            {
                 *found = Some((range.created_at, gap));
             }
         }
-        [false, true].into_iter().find_map(|is_backlog| {
-            let (_, gap) = oldest[usize::from(is_backlog)]?;
-            let free_credit = self.compute_free_credit(is_backlog, window, now);
-            (free_credit > BUNDLE_CREDIT_OVERHEAD).then_some(gap)
+        candidates[Paced as usize].take_if(|_| !self.returns.has_allowance());
+        let classes = [[Recent, Backlog, Paced], [Recent, Paced, Backlog]][self.lookup_turn % 2];
+        classes.into_iter().find_map(|class| {
+            let (_, gap) = candidates[class as usize]?;
+            let free_credit = self.compute_free_credit(class, window, now);
+            (free_credit > BUNDLE_CREDIT_OVERHEAD).then_some((gap, class))
         })
+    }
+
+    /// Follows a [`Self::find_lookup`] that has returned `class`.
+    pub fn record_lookup(&mut self, class: ExitClass) {
+        if class != ExitClass::Recent {
+            self.lookup_turn = (self.lookup_turn + 1) % LOOKUP_TURN_COUNT;
+        }
     }
 
     pub fn has_untrimmed_range(&self) -> bool {
@@ -414,10 +475,11 @@ impl Pair {
         self.ranges.replace_parts(bounds, |range| range.is_untrimmed, replace);
     }
 
-    /// Returns whether the first unsent part of `bounds` is a backlog, or `None` if it has none.
-    pub fn is_backlog(&self, bounds: Gap, now: Instant) -> Option<bool> {
-        let unsent = self.ranges.iterate_overlaps(bounds).find(|(_, range)| range.is_unsent());
-        unsent.map(|(_, range)| range.is_backlog(now))
+    /// Returns the class of the first unsent part of `bounds` that `is_paced`, or that is not.
+    pub fn find_class(&self, bounds: Gap, is_paced: bool, now: Instant) -> Option<ExitClass> {
+        let mut parts = self.ranges.iterate_overlaps(bounds);
+        let (_, range) = parts.find(|(_, it)| it.is_unsent() && it.is_paced == is_paced)?;
+        Some(range.get_exit_class(now))
     }
 
     /// The caller has found no deliverable exit in `bounds`.
@@ -426,7 +488,8 @@ impl Pair {
     }
 
     /// Selects the next bundle among the unsent parts of `bounds`, whose deliverable exits are all in `run`,
-    /// and advances `bounds` past it. The bundle is empty if all of them are refused or postponed.
+    /// and advances `bounds` past it. The bundle is empty if all of them are refused. The paced parts are only
+    /// for a selection of that class.
     pub fn take_bundle(
         &mut self,
         run: &ExitRun,
@@ -434,63 +497,66 @@ impl Pair {
         selection: &Selection,
         now: Instant,
     ) -> Option<Vec<ClaimedExit>> {
-        let free_credit = self.compute_free_credit(selection.is_backlog, selection.window, now);
+        let free_credit = self.compute_free_credit(selection.class, selection.window, now);
         let capacity = free_credit.checked_sub(BUNDLE_CREDIT_OVERHEAD + 1)? as usize + 1;
         let capacity = capacity.min(MAX_BUNDLE_EXITS);
         let mut exits = Vec::with_capacity(capacity.min(run.get_exits_within(*bounds).len()));
         let (mut sent, mut examined) = (Vec::<(Gap, Range)>::new(), *bounds);
-        let (mut refused, mut postponed, mut has_unlisted_token) =
-            (None::<Gap>, None::<Gap>, false);
-        let unsent = self.ranges.iterate_overlaps(*bounds).filter(|(_, range)| range.is_unsent());
+        let (mut refused, mut postponed) = (None::<Gap>, None::<PostponedSpan>);
+        let (mut has_unlisted_token, mut has_final_refusal) = (false, false);
+        let is_paced = selection.class == ExitClass::Paced;
+        let is_selected = |range: &Range| range.is_unsent() && range.is_paced == is_paced;
+        let unsent = self.ranges.iterate_overlaps(*bounds).filter(|(_, range)| is_selected(range));
         'parts: for (part, range) in unsent {
             for exit in run.get_exits_within(part) {
-                if exits.len() == capacity {
-                    examined.end = exit.range_start.max(part.start);
-                    break 'parts;
-                }
                 let own =
                     Gap { start: exit.range_start.max(part.start), end: exit.position.next() };
                 let refusal = selection.filter.find_refusal(&exit.payment, selection.listed_tokens);
-                if (refusal.is_some() || range.needs_grant)
+                let is_postponed = refusal.is_some()
                     && exit.payment.terms.is_returnable()
-                    && !selection.filter.is_source_blocked
-                {
-                    if !range.needs_grant || self.return_grant == 0 {
-                        postponed.get_or_insert(own).end = own.end;
-                        continue;
-                    }
-                    self.return_grant -= 1;
-                } else if let Some(refusal) = refusal {
+                    && !selection.filter.is_source_blocked;
+                let needs_allowance = is_postponed && is_paced;
+                if exits.len() == capacity || needs_allowance && !self.returns.take_allowance() {
+                    examined.end = own.start;
+                    break 'parts;
+                }
+                if let Some(refusal) = refusal.filter(|_| !needs_allowance) {
                     refused.get_or_insert(own).end = own.end;
                     has_unlisted_token |= refusal == FilterRefusal::UnlistedToken;
+                    has_final_refusal |= !is_postponed;
+                    if is_postponed {
+                        let Range { created_at, is_new, .. } = *range;
+                        let span = PostponedSpan { range: own, created_at, is_new };
+                        postponed.get_or_insert(span).range.end = own.end;
+                    }
                     continue;
                 }
                 exits.push(ClaimedExit::from(exit));
                 match sent.last_mut() {
-                    Some((last, sent_range))
-                        if last.end == own.start && sent_range.needs_grant == range.needs_grant =>
-                    {
-                        last.end = own.end
-                    }
+                    Some((last, _)) if last.end == own.start => last.end = own.end,
                     _ => sent
                         .push((own, range.change_state(RangeState::Sent(selection.relayer), now))),
                 }
             }
         }
-        self.remove_unsent(examined);
+        self.ranges.replace_parts(examined, is_selected, |_| None);
         sent.into_iter().for_each(|(gap, range)| self.ranges.fill_range(gap, range));
         bounds.start = examined.end;
-        postponed.inspect(|range| self.add_postponed(*range));
         if let Some(range) = refused {
             let count = has_unlisted_token.then_some(selection.listed_tokens.len() as u64);
             let filter_id = selection.filter_id;
             self.add_held(HeldExits { range, filter_id, listed_token_count: count }, now);
+            self.has_final_held |= has_final_refusal;
         }
+        postponed.inspect(|span| self.returns.add_span(*span));
         if let Some(first) = exits.first() {
-            self.take_credit(first.position, exits.len(), selection.is_backlog);
+            self.take_credit(first.position, exits.len(), selection.class);
+            if is_paced {
+                self.returns.last_relayer = Some(selection.relayer);
+            }
         }
         self.limit_range_count(now);
-        (refused.or(postponed).is_some() || !exits.is_empty()).then_some(exits)
+        (refused.is_some() || !exits.is_empty()).then_some(exits)
     }
 
     fn add_held(&mut self, added: HeldExits, now: Instant) {
@@ -498,7 +564,7 @@ impl Pair {
             self.release_held(now);
         }
         if self.held.is_none() {
-            (self.is_held_confirmed, self.noticed_at) = (false, None);
+            (self.is_held_confirmed, self.noticed_at, self.has_final_held) = (false, None, false);
         }
         let held = self.held.get_or_insert(added);
         held.range = span_ranges(held.range, added.range);
@@ -550,8 +616,15 @@ impl Pair {
             let parts = self.ranges.iterate_overlaps(bounds).filter(|(_, it)| is_selected(it));
             for (part, range) in Vec::from_iter(parts.map(|(part, range)| (part, *range))) {
                 self.return_credit(part);
-                if let RangeState::Sent(relayer) = range.state {
-                    relayers.insert(relayer);
+                match range.state {
+                    RangeState::Sent(relayer) if range.is_paced => {
+                        self.returns.record_missing(relayer)
+                    }
+                    RangeState::Sent(relayer) => _ = relayers.insert(relayer),
+                    RangeState::Unsent | RangeState::Unknown => {}
+                }
+                if !range.is_paced {
+                    self.lookup_turn = 0;
                 }
             }
             let replace = |range: Range| Some(range.change_state(RangeState::Unsent, now));
@@ -577,8 +650,8 @@ impl Pair {
 
     fn return_credit(&mut self, bounds: Gap) {
         let returned = self.credits.extract_if(bounds.start..bounds.end, |_, _| true);
-        for (_, (credit, is_backlog)) in returned {
-            self.credit_sums[usize::from(is_backlog)] -= credit;
+        for (_, (credit, class)) in returned {
+            self.credit_sums[class as usize] -= credit;
         }
     }
 
@@ -692,7 +765,7 @@ impl Pair {
         self.repeat_count = 0;
     }
 
-    /// Lists the latest first, and the unconfirmed ones last.
+    /// Lists the latest first, the paced ones after the others, and the unconfirmed ones last.
     fn take_ranges(
         &mut self,
         is_selected: impl Fn(&Range) -> bool,
@@ -700,9 +773,11 @@ impl Pair {
         now: Instant,
     ) -> Vec<Gap> {
         let (mut notice, mut is_truncated) = (Vec::<Gap>::new(), false);
-        for is_unconfirmed in [false, true] {
+        let get_rank = |it: &Range| if it.is_unconfirmed { 2 } else { u8::from(it.is_paced) };
+        let has_paced_range = self.ranges.has_class(PACED);
+        for rank in (0..3).filter(|rank| *rank != 1 || has_paced_range) {
             self.ranges.modify_values(|gap, range| {
-                if is_truncated || range.is_unconfirmed != is_unconfirmed || !is_selected(range) {
+                if is_truncated || get_rank(range) != rank || !is_selected(range) {
                     return;
                 }
                 let is_full = notice.len() == max_count;
@@ -719,13 +794,23 @@ impl Pair {
         notice
     }
 
-    /// Makes one range of a backlog that has grown by one for each epoch.
+    /// Joins the ranges of a backlog that has grown by one for each epoch.
     pub fn merge_backlog(&mut self, now: Instant) {
-        let is_backlog = |it: &Range| it.is_unsent() && it.is_new && it.is_backlog(now);
-        if self.iterate_unsent().filter(|(_, range)| is_backlog(range)).nth(1).is_some() {
+        let is_backlog = |it: &Range| {
+            it.is_unsent() && it.is_new && it.get_exit_class(now) == ExitClass::Backlog
+        };
+        let should_merge = |(left_gap, left): (Gap, &Range), (right_gap, right): (Gap, &Range)| {
+            left_gap.end == right_gap.start
+                && is_backlog(left)
+                && is_backlog(right)
+                && right.created_at < left.created_at + BACKLOG_RANGE_INTERVAL
+        };
+        let mut neighbors = self.iterate_unsent().zip(self.iterate_unsent().skip(1));
+        let has_merge = neighbors.any(|(left, right)| should_merge(left, right));
+        drop(neighbors);
+        if has_merge {
             self.ranges.merge_neighbors(|(left_gap, left), (right_gap, right)| {
-                (left_gap.end == right_gap.start && is_backlog(&left) && is_backlog(&right))
-                    .then_some(left)
+                should_merge((left_gap, &left), (right_gap, &right)).then_some(left)
             });
         }
     }
@@ -763,7 +848,7 @@ impl Pair {
                 created_at: left.created_at.min(right.created_at),
                 is_suspect: left.is_suspect || right.is_suspect,
                 is_unconfirmed: left.is_unconfirmed && right.is_unconfirmed,
-                needs_grant: left.needs_grant && right.needs_grant,
+                is_paced: left.is_paced && right.is_paced,
                 ..Range::new(RangeState::Unknown, false, now)
             })
         });
@@ -811,7 +896,7 @@ mod tests {
             listed_tokens: registry.get_listed_tokens(),
             relayer: RELAYER,
             window: CREDIT_WINDOW,
-            is_backlog: false,
+            class: ExitClass::Recent,
         };
         for log in &logs {
             let (run, mut expected) = (find_exit_run(log, ChainId(1)).unwrap(), Vec::new());

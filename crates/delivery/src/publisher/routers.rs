@@ -124,6 +124,11 @@ impl Routers {
         self.relayers.get(&node).is_some_and(|relayer| relayer.is_silent)
     }
 
+    /// Returns whether it responds, and has fewer than `max_bytes` without a receipt.
+    pub fn is_ready(&self, node: NodeId, max_bytes: usize) -> bool {
+        self.relayers.get(&node).is_some_and(|it| !it.is_silent && it.unreceipted_bytes < max_bytes)
+    }
+
     /// Returns whether it has been silent since it last had no outstanding receipt, and now has none.
     pub fn take_recovery(&mut self, node: NodeId) -> bool {
         let relayer = self.relayers.get_mut(&node).filter(|relayer| relayer.pushes.is_empty());

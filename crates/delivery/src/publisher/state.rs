@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::bundling::{
     EncodedBundle, EncodedEpoch, ExitRun, build_pushes, find_exit_run, iterate_exit_runs,
 };
-use super::pair::{Pair, Selection};
+use super::pair::{ExitClass, Pair, Selection};
 use super::recent_epochs::RecentEpochs;
 use super::routers::{MAX_UNRECEIPTED_BYTES, MAX_UNRECEIPTED_LOOKUP_BYTES, Routers};
 use crate::wire::{
@@ -67,6 +67,7 @@ pub(crate) struct PublisherCounts {
 pub(super) struct Lookup {
     pub destination: ChainId,
     pub gap: Gap,
+    class: ExitClass,
 }
 
 /// The part of a router's message that has not been handled.
@@ -101,7 +102,7 @@ pub(super) struct PublisherState {
     /// The factor by which the host's congestion lengthens timeouts.
     pub stretch: f64,
     pub routers: Routers,
-    /// Only the destinations with unacknowledged, held or postponed exits.
+    /// Only the destinations with unacknowledged or held exits.
     pairs: BTreeMap<ChainId, Box<Pair>>,
     /// Only those that are not the default.
     filters: BTreeMap<ChainId, CachedFilter>,
@@ -175,13 +176,11 @@ impl PublisherState {
             requests: Vec::new(),
             messages: BTreeMap::new(),
         };
-        for (destination, held) in progress.held {
-            let pair = state.open_pair(destination, now);
-            pair.held = Some(held);
-            pair.is_filter_stale = held.filter_id != FilterId::default();
-        }
-        for (destination, range) in progress.postponed {
-            state.open_pair(destination, now).postponed = Some(range);
+        let held = BTreeMap::from_iter(progress.held);
+        let postponed = BTreeMap::from_iter(progress.postponed);
+        for chain in BTreeSet::from_iter(held.keys().chain(postponed.keys())) {
+            let (held, postponed) = (held.get(chain).copied(), postponed.get(chain).copied());
+            state.open_pair(*chain, now).restore_held(held, postponed, now);
         }
         state.set_registry(registry, now);
         state.schedule_tick(now);
@@ -235,14 +234,16 @@ impl PublisherState {
                 pairs()
                     .filter_map(|(chain, pair)| Some((chain, pair.find_first_prompt_position()?))),
             ),
-            held: pairs().filter_map(|(chain, pair)| Some((chain, pair.held?))).collect(),
+            held: pairs()
+                .filter_map(|(chain, pair)| Some((chain, pair.compute_stored_held()?)))
+                .collect(),
             postponed: Vec::from_iter(
                 pairs().filter_map(|(chain, pair)| Some((chain, pair.compute_postponed_span()?))),
             ),
         })
     }
 
-    /// Lists the active destinations with a range of at least `min_age`.
+    /// Lists the active destinations with a range or a postponed exit of at least `min_age`.
     fn iterate_late_pairs(
         &self,
         min_age: Duration,
@@ -251,7 +252,7 @@ impl PublisherState {
         self.pairs.iter().filter_map(move |(&destination, pair)| {
             let is_late = pair.get_max_age(LATE_AGE, now)? >= min_age
                 && self.registry.get_chain(destination)?.is_active;
-            let (start, revision) = (pair.find_first_prompt_position()?, pair.revision);
+            let (start, revision) = (pair.find_first_waiting_position()?, pair.revision);
             is_late.then_some(LatePair { destination, start, revision })
         })
     }
@@ -360,20 +361,25 @@ impl PublisherState {
         }
     }
 
-    /// Adds the unsent exits in `bounds` to `bundles`, and returns whether none is left. `is_backlog` is
+    /// Adds the unsent exits in `bounds` to `bundles`, and returns whether none is left. `class` is
     /// `None` for a new epoch.
     fn select_bundles(
         &mut self,
         (certified, run): (&CertifiedExits, &ExitRun),
         mut bounds: Gap,
-        is_backlog: Option<bool>,
+        class: Option<ExitClass>,
         bundles: &mut BTreeMap<NodeId, Vec<PushedBundle>>,
         now: Instant,
     ) -> bool {
         let (destination, window) = (run.destination, self.compute_window());
         let pair = self.pairs.get_mut(&destination).expect("the caller has found the pair");
-        let max_bytes = is_backlog.map_or(MAX_UNRECEIPTED_BYTES, |_| MAX_UNRECEIPTED_LOOKUP_BYTES);
-        let relayer = self.routers.select_relayer(destination, max_bytes, now);
+        let max_bytes = class.map_or(MAX_UNRECEIPTED_BYTES, |_| MAX_UNRECEIPTED_LOOKUP_BYTES);
+        let mut relayer = self.routers.select_relayer(destination, max_bytes, now);
+        if class == Some(ExitClass::Paced) {
+            let rotated =
+                self.routers.rotate_relayers(destination, pair.returns.relayer_index, now);
+            relayer = rotated.filter(|it| self.routers.is_ready(*it, max_bytes)).or(relayer);
+        }
         let relayer =
             relayer.filter(|it| pair.is_filter_known(self.routers.may_filter(*it, destination)));
         let Some(relayer) = relayer else { return false };
@@ -388,13 +394,13 @@ impl PublisherState {
             listed_tokens: self.registry.get_listed_tokens(),
             relayer,
             window,
-            is_backlog: is_backlog == Some(true),
+            class: class.unwrap_or(ExitClass::Recent),
         };
         while bounds.start < bounds.end
             && let Some(exits) = pair.take_bundle(run, &mut bounds, &selection, now)
         {
             self.counts.pushed_exit_count += exits.len() as u64;
-            self.counts.delayed_exit_count += is_backlog.map_or(0, |_| exits.len() as u64);
+            self.counts.delayed_exit_count += class.map_or(0, |_| exits.len() as u64);
             let body = match exits.is_empty() {
                 true => Vec::new(),
                 false => {
@@ -473,6 +479,7 @@ impl PublisherState {
     /// Starts whatever the pair can do now, and removes it if nothing is left.
     fn advance_pair(&mut self, destination: ChainId, now: Instant) {
         let Some(pair) = self.pairs.get_mut(&destination) else { return };
+        pair.advance_postponed(now);
         if pair.is_empty() {
             self.pairs.remove(&destination);
             if let Some(time) = self.lookup_times.remove(&destination) {
@@ -488,7 +495,7 @@ impl PublisherState {
             self.trim_queue.insert(destination);
         }
         let has_ranges = pair.get_first_position().is_some();
-        let needs_tick = has_ranges || pair.postponed.is_some();
+        let needs_tick = has_ranges || pair.returns.get_span().is_some();
         let find_relayer = |routers: &Routers| routers.select_relayer(destination, usize::MAX, now);
         if pair.is_filter_stale
             && has_ranges
@@ -547,11 +554,14 @@ impl PublisherState {
         if pair.get_resend_time(now).is_some() || self.running_lookups.contains(&destination) {
             return None;
         }
-        let gap = pair.find_lookup(self.compute_window(), now)?;
+        let (gap, class) = pair.find_lookup(self.compute_window(), now)?;
         let relayer =
             self.routers.select_relayer(destination, MAX_UNRECEIPTED_LOOKUP_BYTES, now)?;
-        pair.is_filter_known(self.routers.may_filter(relayer, destination))
-            .then_some(Lookup { destination, gap })
+        pair.is_filter_known(self.routers.may_filter(relayer, destination)).then_some(Lookup {
+            destination,
+            gap,
+            class,
+        })
     }
 
     pub fn may_need_trim(&self) -> bool {
@@ -591,6 +601,7 @@ impl PublisherState {
             if let Some(lookup) = self.find_lookup(destination, now) {
                 self.min_lookup_time = self.min_lookup_time.max(time);
                 self.running_lookups.insert(destination);
+                self.pairs.get_mut(&destination)?.record_lookup(lookup.class);
                 let found = self.recent_epochs.find_epoch(destination, lookup.gap);
                 self.counts.history_lookup_count += u64::from(found.is_none());
                 return Some((lookup, found));
@@ -615,7 +626,7 @@ impl PublisherState {
     /// Every destination that waits for exits of the epoch shares the look-up.
     pub fn complete_lookup(
         &mut self,
-        Lookup { destination, gap }: Lookup,
+        Lookup { destination, gap, .. }: Lookup,
         found: Option<(CertifiedExits, SourceDurations)>,
         duration: Duration,
         now: Instant,
@@ -635,14 +646,14 @@ impl PublisherState {
         if let Some((certified, durations)) = &found {
             assert!(!certified.certificate.inclusion.is_over_quota, "the epoch is deliverable");
             let mut bundles = BTreeMap::new();
-            for run in &runs {
+            for (run, is_paced) in runs.iter().flat_map(|run| [(run, false), (run, true)]) {
                 let pair = self.pairs.get(&run.destination);
                 let pair = pair.filter(|pair| pair.get_resend_time(now).is_none());
-                if let Some(is_backlog) = pair.and_then(|pair| pair.is_backlog(run.range, now)) {
+                if let Some(class) = pair.and_then(|it| it.find_class(run.range, is_paced, now)) {
                     self.select_bundles(
                         (certified, run),
                         run.range,
-                        Some(is_backlog),
+                        Some(class),
                         &mut bundles,
                         now,
                     );
@@ -772,20 +783,14 @@ impl PublisherState {
             RouterItem::Message(PeerMessage::Rejected(range)) if is_gateway => {
                 lossy_relayers = pair.record_missing(&[range], false, now);
             }
-            RouterItem::Message(PeerMessage::Postponed(ranges)) if is_credible => {
-                pair.record_postponed(&ranges, now);
-                self.change_count += 1;
-            }
-            RouterItem::Message(PeerMessage::ReturnGrant(count)) if is_credible => {
-                pair.record_return_grant(count.into(), now);
-            }
             RouterItem::Message(PeerMessage::Committed(ranges)) => {
                 pair.record_unconfirmed(&ranges, router, now);
             }
             RouterItem::Message(PeerMessage::Acknowledgement(acknowledgement))
                 if may_answer && acknowledgement.generation == self.generation =>
             {
-                let Acknowledgement { claimed, filter_id, is_truncated, .. } = acknowledgement;
+                let Acknowledgement { claimed, filter_id, is_truncated, return_share, .. } =
+                    acknowledgement;
                 pair.reset_repeats();
                 pair.is_repeat_due |= is_truncated;
                 if is_gateway {
@@ -797,6 +802,7 @@ impl PublisherState {
                 }
                 // Until a gateway has answered, a relayer's word is better than none.
                 if is_credible || pair.unconfirmed_count >= MAX_GATEWAY_ONLY_REPEATS {
+                    return_share.inspect(|share| pair.returns.set_share(*share));
                     let is_held_current = pair.held.is_none_or(|held| held.filter_id == filter_id);
                     pair.is_held_confirmed = is_held_current && is_gateway;
                     if !is_held_current {
@@ -900,20 +906,7 @@ impl PublisherState {
         let gateways = &self.routers.gateways;
         for (&recipient, pair) in &mut self.pairs {
             pair.merge_backlog(now);
-            if pair.needs_return_grant() {
-                let attempt = pair.unanswered_offer_count;
-                pair.unanswered_offer_count += 1;
-                let router = match (recipient.0 as usize + attempt).checked_rem(gateways.len()) {
-                    Some(index) => Some(gateways[index]),
-                    None => self.routers.rotate_relayers(recipient, attempt, now),
-                };
-                // Only a repeated offer waits for the gateway's next batch.
-                if let Some(router) = router {
-                    let message = PeerMessage::ReturnOffer;
-                    let offer = AddressedMessage { recipient, is_watching: false, message };
-                    self.messages.entry((router, attempt == 0)).or_default().push(offer);
-                }
-            }
+            pair.returns.renew_allowance();
             let notice = pair.take_periodic_notice(get_min_age, !gateways.is_empty(), now);
             let Some((ranges, is_repeat)) = notice else { continue };
             let attempt = pair.unconfirmed_count;

@@ -105,6 +105,7 @@ fn draw_item(random: &mut Xoshiro256PlusPlus) -> RouterItem {
             claimed: vec![Gap { start: Position(start), end: Position(start + 1) }],
             filter_id,
             is_truncated: random.random(),
+            return_share: random.random::<bool>().then(|| random.random()),
         })),
         4 => RouterItem::Subscribed(filter_id),
         5 => RouterItem::Filter(filter.into()),
@@ -155,9 +156,14 @@ fn a_relayer_that_names_many_destinations_pauses_and_uses_up_no_budget_of_a_gate
     let step_count = source.send_items(RELAYER, items.collect());
     assert!(step_count < 1_000_000, "{step_count} steps without a pause");
 
-    let (generation, filter_id, is_truncated) = Default::default();
-    let answer =
-        Acknowledgement { generation, claimed: vec![ALL_POSITIONS], filter_id, is_truncated };
+    let (generation, filter_id, is_truncated, return_share) = Default::default();
+    let answer = Acknowledgement {
+        generation,
+        claimed: vec![ALL_POSITIONS],
+        filter_id,
+        is_truncated,
+        return_share,
+    };
     let item = RouterItem::Message(PeerMessage::Acknowledgement(answer));
     source.send_items(GATEWAY, DESTINATIONS.map(|chain| (chain, item.clone())).into());
     assert_eq!(source.state.get_progress().unwrap().unacknowledged, []);

@@ -13,15 +13,15 @@ use tokio::time::Instant;
 
 use crate::ranges::{RangeMap, append_range};
 use crate::wire::{MAX_MESSAGE_RANGES, PeerMessage};
-use crate::{
-    CREDIT_WINDOW, DeliveryOutcome, MAX_PERIOD_RETURNS, PostponedExits, ReturnBudget,
-    compute_bundle_credit,
-};
+use crate::{CREDIT_WINDOW, DeliveryOutcome, MAX_RETURNS_PER_SECOND, compute_bundle_credit};
 
 /// Credit is returned once this much has accumulated. The acknowledgements return the rest.
 const MIN_RETURNED_CREDIT: u64 = CREDIT_WINDOW / 8;
 /// The credit that may bring nothing, a second. The burst is one window, which a failover may repeat.
 const WASTE_PER_SECOND: u64 = 256;
+/// Exits that the budget of returns postpones are no waste up to its whole rate, after this burst. An honest source
+/// sends no more, even while it has an outdated share.
+const POSTPONEMENT_BURST: u64 = CREDIT_WINDOW / 2;
 /// A message counts as waste of 1, and one more for this many ranges that its handling reads.
 const RANGES_PER_WASTE: usize = 64;
 /// Listing this many queued bundles counts as one such range.
@@ -68,8 +68,6 @@ pub(super) enum Action {
     Suspend(Sender, Duration),
     ReturnCredit(Sender, Vec<Gap>),
     Reject(ChainId, Gap),
-    Postpone(Sender, Vec<Gap>),
-    GrantReturns(Sender, u16),
     LeaveRelayer(NodeId),
 }
 
@@ -82,7 +80,8 @@ pub(super) struct SubscriberState {
     invalid_senders: BTreeSet<Sender>,
     invalid_period_end: Option<Instant>,
     exclusion_end: Option<Instant>,
-    return_grants: ReturnBudget,
+    /// As the sink has last reported it.
+    pub return_share: Option<u16>,
     pub actions: Vec<Action>,
 }
 
@@ -95,10 +94,6 @@ struct Source {
     credited: Vec<Gap>,
     /// Each gap that its credited bundles have left pays for reading it.
     earned_gap_reads: u64,
-    /// No exit from this position on has been postponed.
-    postponed_end: Position,
-    /// How many exits may be postponed again without counting as waste, because they were granted.
-    granted_count: usize,
 }
 
 struct Account {
@@ -109,29 +104,32 @@ struct Account {
     committed_credit: u64,
     waste: RateLimiter,
     gap_reads: RateLimiter,
+    /// Only once an exit has been postponed.
+    postponements: Option<Box<RateLimiter>>,
     /// The duration and end of the last suspension.
     suspension: Option<(Duration, Instant)>,
     used_at: Instant,
 }
 
+impl Account {
+    /// Returns how many of `count` postponed exits are no waste.
+    fn excuse_postponed(&mut self, count: usize, now: Instant) -> usize {
+        if count == 0 {
+            return 0;
+        }
+        let rate = MAX_RETURNS_PER_SECOND.into();
+        let limiter = self
+            .postponements
+            .get_or_insert_with(|| RateLimiter::new(rate, POSTPONEMENT_BURST, now).into());
+        let excused_count = limiter.get_available(now).min(count as u64);
+        limiter.take_saturating(excused_count, now);
+        excused_count as usize
+    }
+}
+
 impl Source {
     fn find_account(&mut self, router: NodeId) -> Option<&mut Account> {
         self.accounts.iter_mut().find(|(node, _)| *node == router).map(|(_, account)| account)
-    }
-
-    /// Returns how many of `postponed` the source had a reason to send: new exits, and granted ones.
-    fn excuse_postponed(&mut self, postponed: &PostponedExits) -> usize {
-        let Some((first, last)) = postponed.ranges.first().zip(postponed.ranges.last()) else {
-            return 0;
-        };
-        let is_new = first.start >= self.postponed_end;
-        self.postponed_end = self.postponed_end.max(last.end);
-        if is_new {
-            return postponed.count;
-        }
-        let excused_count = postponed.count.min(self.granted_count);
-        self.granted_count -= excused_count;
-        excused_count
     }
 
     fn add_credited_range(&mut self, mut range: Gap) {
@@ -167,6 +165,7 @@ impl SubscriberState {
                 committed_credit: 0,
                 waste: RateLimiter::new(WASTE_PER_SECOND, window, now),
                 gap_reads: RateLimiter::new(GAP_READS_PER_SECOND, GAP_READ_BURST, now),
+                postponements: None,
                 suspension: None,
                 used_at: now,
             };
@@ -228,11 +227,10 @@ impl SubscriberState {
                 }
                 let earned = source.earned_gap_reads + 2 * credited_count.min(run_count) as u64;
                 source.earned_gap_reads = earned.min(MAX_EARNED_GAP_READS);
-                let useful_count = credited_count + source.excuse_postponed(&postponed);
+                self.return_share = postponed.share.or(self.return_share);
+                let useful_count = credited_count
+                    + self.get_account(sender).excuse_postponed(postponed.count, now);
                 self.return_credit(bundle);
-                if postponed.count > 0 {
-                    self.actions.push(Action::Postpone(sender, postponed.ranges));
-                }
                 let waste =
                     if useful_count == 0 { credit } else { (exit_count - useful_count) as u64 };
                 self.charge_waste(sender, waste, now);
@@ -257,16 +255,6 @@ impl SubscriberState {
             let ranges = unite_ranges(account.committed.drain(..));
             let ranges = ranges.iter().map(|(range, ())| range).collect();
             self.actions.push(Action::ReturnCredit(sender, ranges));
-        }
-    }
-
-    /// Answers an offer of the admitted `sender` with its share of the returns.
-    pub fn grant_returns(&mut self, sender: Sender, now: Instant) {
-        let count = self.return_grants.take_returns(sender.1, MAX_PERIOD_RETURNS, now);
-        let source = self.sources.get_mut(&sender.1).expect("the sender was admitted");
-        source.granted_count = (source.granted_count + count).min(2 * MAX_PERIOD_RETURNS);
-        if count > 0 {
-            self.actions.push(Action::GrantReturns(sender, count as u16));
         }
     }
 
@@ -370,4 +358,48 @@ pub(super) fn unite_ranges(ranges: impl IntoIterator<Item = Gap>) -> RangeMap<()
     let mut united = RangeMap::default();
     ranges.into_iter().for_each(|range| united.fill_range(range, ()));
     united
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PostponedExits;
+
+    const SENDER: Sender = (NodeId::Relayer(0), ChainId(1));
+
+    fn build_bundle(start: u64, exit_count: usize) -> BundleSummary {
+        let range = Gap { start: Position(start), end: Position(start + exit_count as u64) };
+        BundleSummary { sender: SENDER, range, exit_count, run_count: 1 }
+    }
+
+    #[test]
+    fn only_a_source_that_exceeds_the_whole_budget_of_returns_is_suspended_for_postponed_exits() {
+        for (bundles_per_second, expected) in [(2, false), (4, true)] {
+            let (mut state, start) = (SubscriberState::default(), Instant::now());
+            for index in 0..600 * bundles_per_second {
+                let now = start + Duration::from_secs(index / bundles_per_second);
+                state.admit_sender(SENDER, CREDIT_WINDOW, now);
+                assert!(state.queue_bundle(build_bundle(0, 1_000), now));
+                let postponed = PostponedExits { count: 1_000, share: Some(1) };
+                let outcome = DeliveryOutcome::Committed { credited_count: 0, postponed };
+                state.record_outcome(build_bundle(0, 1_000), outcome, now);
+            }
+            let is_suspended = state.actions.iter().any(|it| matches!(it, Action::Suspend(..)));
+            assert_eq!(is_suspended, expected);
+        }
+    }
+
+    #[test]
+    fn a_notice_is_charged_for_the_queued_bundles_of_its_source() {
+        let (mut state, now) = (SubscriberState::default(), Instant::now());
+        state.admit_sender(SENDER, CREDIT_WINDOW, now);
+        (0..3_000).for_each(|index| assert!(state.queue_bundle(build_bundle(2 * index, 1), now)));
+        let mut step_count = 0;
+        while state.admit_sender(SENDER, CREDIT_WINDOW, now) {
+            state.charge_message(SENDER, &PeerMessage::Notice(Vec::new()), now);
+            step_count += state.list_queued_ranges(SENDER.1).len();
+        }
+        let max_count = CREDIT_WINDOW as usize * RANGES_PER_WASTE * QUEUED_BUNDLES_PER_RANGE;
+        assert!(step_count <= max_count, "{step_count} steps");
+    }
 }

@@ -1,4 +1,4 @@
-//! Finds the automatic exits that wait for their credit, without relying on a relayer.
+//! Finds the automatic exits that wait for their credit or their return, without relying on a relayer.
 //!
 //! Each source reports its late pairs. An exit counts only with a valid claim proof, and its age is that of its checkpoint, so a source
 //! can invent neither. Whether it is claimed or held is the destination's answer.
@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_messages::Call;
-use buttonwood_messages::chain::{ChainReply, ChainRequest, ClientId, GetIncomingExits};
+use buttonwood_messages::chain::{
+    ChainReply, ChainRequest, ClientId, GetIncomingExits, PolicyHold,
+};
 use buttonwood_messages::health::{
     DeliverySurvey, FindGapStart, GetDeliveryReport, UndeliveredExit,
 };
@@ -142,8 +144,14 @@ impl Gateway {
         };
         let exits = bundle.iterate_exits().collect();
         let holds = self.ask_sequencer(destination, GetPolicyHolds { exits }).await?;
-        let accepted = bundle.exits.iter().zip(holds).filter(|(_, hold)| hold.is_none());
-        let positions = accepted.map(|(exit, _)| exit.position).collect();
+        let waiting = bundle.exits.iter().zip(holds).filter(|(exit, hold)| match hold {
+            None => true,
+            Some(PolicyHold::UnacceptedToken(_) | PolicyHold::BelowMinimum(_)) => {
+                exit.payment.terms.is_returnable()
+            }
+            Some(_) => false,
+        });
+        let positions = waiting.map(|(exit, _)| exit.position).collect();
         let unclaimed = self
             .ask_sequencer(destination, FilterUnclaimed { source, positions, max_count: 1 })
             .await?;
@@ -188,8 +196,8 @@ mod tests {
     use buttonwood_messages::health::{DeliveryReport, LatePair, NetworkProblemKind};
     use buttonwood_messages::listing::CursorPage;
     use buttonwood_messages::{ApiError, ErrorCode};
-    use buttonwood_protocol::testing::{TestNetwork, build_withdrawal};
-    use buttonwood_protocol::{Amount, Genesis, NodeId, Position};
+    use buttonwood_protocol::testing::{TOKEN, TestNetwork, build_withdrawal};
+    use buttonwood_protocol::{Amount, Genesis, NodeId, PaymentTerms, Position};
     use futures::FutureExt;
     use futures::future::{BoxFuture, ready};
     use parking_lot::Mutex;
@@ -208,6 +216,7 @@ mod tests {
     struct MockBackend {
         network: TestNetwork,
         bundle: ClaimBundle,
+        hold: Option<PolicyHold>,
         fault: Mutex<Option<Fault>>,
     }
 
@@ -242,7 +251,7 @@ mod tests {
                     self.build_reply(Fault::SourceRead, reply)
                 }
                 ChainRequest::FindGapStart(_) => Ok(ChainReply::FindGapStart(Position(0))),
-                ChainRequest::GetPolicyHolds(_) => Ok(ChainReply::GetPolicyHolds(vec![None])),
+                ChainRequest::GetPolicyHolds(_) => Ok(ChainReply::GetPolicyHolds(vec![self.hold])),
                 _ => {
                     let page = CursorPage { items: vec![Position(0)], next: None };
                     self.build_reply(Fault::DestinationRead, ChainReply::FilterUnclaimed(page))
@@ -280,12 +289,21 @@ mod tests {
     }
 
     fn build_gateway() -> (Arc<Gateway>, Arc<MockBackend>) {
+        build_holding_gateway(PaymentTerms::Final, None)
+    }
+
+    fn build_holding_gateway(
+        terms: PaymentTerms,
+        hold: Option<PolicyHold>,
+    ) -> (Arc<Gateway>, Arc<MockBackend>) {
         let mut network = TestNetwork::new(2, Amount(100), Position(0));
-        let input = network.build_input(0, Vec::new(), vec![build_withdrawal(1, 5)]);
+        let mut withdrawal = build_withdrawal(1, 5);
+        withdrawal.payment.terms = terms;
+        let input = network.build_input(0, Vec::new(), vec![withdrawal]);
         let (epoch, _) = network.execute_epoch(0, input).unwrap();
         let inclusion = network.certify_headers(&[&epoch.header]).remove(0);
         let bundle = ClaimBundle::from_epoch(&epoch, &inclusion, &[0]);
-        let backend = Arc::new(MockBackend { network, bundle, fault: Mutex::default() });
+        let backend = Arc::new(MockBackend { network, bundle, hold, fault: Mutex::default() });
         (Gateway::new(backend.clone(), GatewaySettings::default()), backend)
     }
 
@@ -307,6 +325,22 @@ mod tests {
             let problems = run_faulty_surveys(&[None, Some(fault)]).await.list_problems(|_| true);
             let kinds = Vec::from_iter(problems.iter().map(|problem| problem.kind));
             assert_eq!(kinds, [NetworkProblemKind::ExitsUndelivered]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_exit_is_undelivered_only_while_it_waits_for_an_automatic_return() {
+        for (terms, hold, expected) in [
+            (PaymentTerms::Returnable, PolicyHold::BelowMinimum(TOKEN), 1),
+            (PaymentTerms::Returnable, PolicyHold::UnacceptedToken(TOKEN), 1),
+            (PaymentTerms::Returnable, PolicyHold::BlockedSource(ChainId(0)), 0),
+            (PaymentTerms::Returnable, PolicyHold::Returned, 0),
+            (PaymentTerms::Final, PolicyHold::BelowMinimum(TOKEN), 0),
+        ] {
+            let (gateway, _) = build_holding_gateway(terms, Some(hold));
+            let (mut reports, mut planner, cache) = Default::default();
+            let survey = gateway.survey_deliveries(&mut reports, &mut planner, &cache).await;
+            assert_eq!(survey.undelivered_exits.len(), expected, "{terms:?} with {hold:?}");
         }
     }
 

@@ -83,3 +83,32 @@ fn oldest_exits_keep_a_share_of_an_overloaded_pair() {
     let credited_count = (0..).take_while(is_credited).count();
     assert!(credited_count > 90_000, "credited_count={credited_count}");
 }
+
+#[test]
+fn exit_that_a_slow_failover_has_delayed_does_not_wait_for_an_older_backlog() {
+    for is_released in [true, false] {
+        let mut cluster = Cluster::start();
+        let destination = cluster.chains[DESTINATION as usize].clone();
+        destination.lock_state().commit_latency = Duration::from_secs(2);
+        match is_released {
+            true => destination.update_policy(|it| _ = it.blocked_sources.insert(ChainId(SOURCE))),
+            false => _ = destination.leader.send_replace(None),
+        }
+        for _ in 0..40 {
+            cluster.run_for_ms(100);
+            cluster.publish_exits(SOURCE, 5_000);
+        }
+        cluster.run_for_ms(3_000);
+        destination.update_policy(|policy| policy.blocked_sources.clear());
+        destination.leader.send_replace(Some(0));
+        cluster.run_for_ms(3_000);
+        destination.leader.send_replace(None);
+        cluster.publish_exits(SOURCE, 1);
+        cluster.run_for_ms(4_000);
+        destination.leader.send_replace(Some(1));
+        cluster.run_for_ms(3_000);
+        let credits = &destination.lock_state().credits;
+        assert!(credits.len() < 100_000, "the backlog has ended");
+        assert!(credits.contains_key(&(ChainId(SOURCE), Position(200_000))), "{is_released}");
+    }
+}

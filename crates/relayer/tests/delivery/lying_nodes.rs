@@ -67,9 +67,9 @@ fn relayer_that_withholds_everything_is_left() {
 fn relayer_that_acknowledges_what_it_withholds_is_left() {
     check_source_leaves_relayer(|Delivery { sender, recipient, delay, .. }| {
         let claimed = vec![Gap { start: Position(0), end: Gap::OPEN_END }];
-        let (generation, filter_id, is_truncated) = Default::default();
+        let (generation, filter_id, is_truncated, return_share) = Default::default();
         let committed = PeerMessage::Committed(claimed.clone());
-        let answer = Acknowledgement { generation, claimed, filter_id, is_truncated };
+        let answer = Acknowledgement { generation, claimed, filter_id, is_truncated, return_share };
         let items = [committed, PeerMessage::Acknowledgement(answer)].map(RouterItem::Message);
         items.map(|item| Delivery { sender: recipient, recipient: sender, item, delay }).into()
     });

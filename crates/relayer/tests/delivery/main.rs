@@ -11,3 +11,4 @@ mod lying_nodes;
 mod mock_chain;
 mod mock_router;
 mod random_faults;
+mod returns;

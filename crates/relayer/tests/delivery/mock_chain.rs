@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use buttonwood_delivery::{
     CertifiedExits, ClaimSink, DeliveryMonitor, DeliveryOutcome, DeliveryProgress, ExitHistory,
-    Generation, run_delivery,
+    Generation, MAX_RETURNS_PER_SECOND, PostponedExits, ReturnBudget, run_delivery,
 };
 use buttonwood_node::NodeContext;
 use buttonwood_protocol::{
@@ -45,9 +45,14 @@ pub struct ChainState {
     pub index_duration: Duration,
     /// Every exit that arrived, in order.
     pub arrivals: Vec<(ChainId, Position)>,
-    /// The `range_start` of each credited exit, and the height of its credit.
+    /// The `range_start` of each credited or returned exit, and the height of its claim.
     pub credits: BTreeMap<(ChainId, Position), (Position, u64)>,
     pub invalid_count: usize,
+    /// Of the late pairs in its sequencer's recent report. Only a simulated machine has the clock for that.
+    pub late_starts: Vec<Position>,
+    /// The budget of each new sequencer.
+    pub returns_per_second: Option<u16>,
+    return_budget: Option<ReturnBudget>,
     /// While set, bundles stay in `queue`.
     pub is_stalled: bool,
     /// While set, each commit takes one bundle.
@@ -63,7 +68,7 @@ pub struct ChainState {
     pub height: u64,
     certified_height: u64,
     generation: Generation,
-    progress: DeliveryProgress,
+    pub progress: DeliveryProgress,
     /// Counts the sequencers, so that a deposed one gets no certificate.
     term: u64,
 }
@@ -131,6 +136,7 @@ impl MockChain {
             let (generation, term) = {
                 let mut state = self.lock_state();
                 state.queue.clear();
+                state.return_budget = None;
                 state.term += 1;
                 (state.generation, state.term)
             };
@@ -152,6 +158,10 @@ impl MockChain {
             let mut state = self.lock_state();
             if !state.is_certification_stalled {
                 state.certified_height = state.height;
+            }
+            if tick % 25 == 0 {
+                state.late_starts =
+                    self.monitor.list_late_pairs().iter().map(|it| it.start).collect();
             }
             let latency = state.commit_latency;
             while !state.is_stalled
@@ -175,6 +185,10 @@ impl ChainState {
             && self.filter.meets_minimum(&exit.payment)
     }
 
+    pub fn may_return_exit(&self, exit: &Exit) -> bool {
+        exit.payment.terms.is_returnable() && !self.filter.blocked_sources.contains(&exit.source)
+    }
+
     fn commit_bundle(
         &mut self,
         bundle: ClaimBundle,
@@ -191,15 +205,24 @@ impl ChainState {
         };
         let previous_count = self.credits.len();
         self.height += 1;
+        let mut postponed = PostponedExits::default();
         for exit in bundle.iterate_exits() {
-            if self.accepts_exit(&exit, registry) {
-                let credit = (exit.range_start, self.height);
-                self.credits.entry((exit.source, exit.position)).or_insert(credit);
+            let key = (exit.source, exit.position);
+            let mut is_claimed = self.accepts_exit(&exit, registry);
+            if !is_claimed && self.may_return_exit(&exit) && !self.credits.contains_key(&key) {
+                let rate = self.returns_per_second.unwrap_or(MAX_RETURNS_PER_SECOND);
+                let budget = self.return_budget.get_or_insert_with(|| ReturnBudget::new(rate));
+                is_claimed = budget.take_returns(exit.source, 1, Instant::now()) == 1;
+                postponed.count += usize::from(!is_claimed);
+                postponed.share = Some(budget.get_share());
+            }
+            if is_claimed {
+                self.credits.entry(key).or_insert((exit.range_start, self.height));
             }
         }
         DeliveryOutcome::Committed {
             credited_count: self.credits.len() - previous_count,
-            postponed: Default::default(),
+            postponed,
         }
     }
 

@@ -1,25 +1,25 @@
 //! Every message is dropped, repeated, delayed or forged, during failovers, policy changes, a listing,
-//! abandonments and recoveries. Every exit that the last policy allows has to be credited.
+//! abandonments and recoveries. Every exit that the last policy allows has to be credited, and every
+//! returnable one of a source that it does not block has to end.
 
 use std::time::Duration;
 
 use buttonwood_delivery::wire::{Acknowledgement, PeerMessage, RouterItem};
 use buttonwood_delivery::{ExitFilter, Generation};
 use buttonwood_protocol::testing::{TOKEN, build_withdrawal};
-use buttonwood_protocol::{Amount, ChainId, ClaimMode, Gap, Position};
+use buttonwood_protocol::{Amount, ChainId, ClaimMode, Gap, PaymentTerms, Position};
 use buttonwood_runtime::Host;
 
 use crate::cluster::*;
 use crate::mock_chain::iterate_deliverable_exits;
 use crate::mock_router::{Delivery, run_mock_router};
 
-/// `DELIVERY_SEED_COUNT` overrides it.
 const SEED_COUNT: u64 = 12;
 /// Covers a repeat of a notice at its longest interval through each router.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What a gateway may do, by crashing and pausing.
-fn lose_messages(delivery: Delivery, host: &Host) -> Vec<Delivery> {
+pub fn lose_messages(delivery: Delivery, host: &Host) -> Vec<Delivery> {
     let delay = Duration::from_millis(host.get_random_u64() % 20_000);
     match host.get_random_u64() % 4 {
         0 => Vec::new(),
@@ -48,6 +48,7 @@ fn forge_messages(delivery: Delivery, host: &Host) -> Vec<Delivery> {
             claimed: ranges,
             filter_id: filter.compute_id(),
             is_truncated: draw(2) == 0,
+            return_share: Some(draw(3).pow(15) as u16),
         })),
     };
     let Delivery { sender, recipient, delay, .. } = delivery;
@@ -72,6 +73,9 @@ fn publish_random_epoch(cluster: &mut Cluster, source: u32) {
             1 => withdrawal.payment.token = get_unlisted_token(source),
             _ => {}
         }
+        if draw(2) == 0 {
+            withdrawal.payment.terms = PaymentTerms::Returnable;
+        }
         withdrawal
     }));
     let is_over_quota = draw(20) == 0;
@@ -92,6 +96,7 @@ fn run_seed(seed: u64) {
         cluster.start_node(PRIMARY_RELAYER, |context| run_mock_router(context, forge_messages));
     }
     cluster.get_chain(DESTINATION).lock_state().has_fixed_cadence = seed.is_multiple_of(5);
+    cluster.chains.iter().for_each(|chain| chain.lock_state().returns_per_second = Some(2));
     cluster.start_remaining_nodes();
     let machines = Vec::from_iter(cluster.machines.values().copied());
     let (mut generation, mut listed_token_chains) = (0, Vec::new());
@@ -153,24 +158,26 @@ fn run_seed(seed: u64) {
     let mut waiting = Vec::new();
     epochs.for_each(|certified| waiting.extend(iterate_deliverable_exits(&certified).copied()));
     let deadline = cluster.simulation.get_elapsed() + SETTLEMENT_TIMEOUT;
-    let is_late = |cluster: &Cluster| {
-        cluster.chains.iter().any(|it| !it.monitor.list_late_pairs().is_empty())
-    };
+    let is_late =
+        |cluster: &Cluster| cluster.chains.iter().any(|it| !it.lock_state().late_starts.is_empty());
     while !waiting.is_empty() || has_gateways && is_late(&cluster) {
         assert!(cluster.simulation.get_elapsed() < deadline, "seed {seed}: {:?}", waiting.first());
         cluster.run_for_ms(1_000);
         waiting.retain(|exit| {
             let state = cluster.get_chain(exit.destination.0).lock_state();
-            state.accepts_exit(exit, &registry)
+            (state.accepts_exit(exit, &registry) || state.may_return_exit(exit))
                 && !state.credits.contains_key(&(exit.source, exit.position))
         });
     }
 }
 
+pub fn get_seed_count(default_count: u64) -> u64 {
+    std::env::var("DELIVERY_SEED_COUNT").map_or(default_count, |it| it.parse().unwrap())
+}
+
 /// The remainder of a seed by 3 selects the gateways.
 fn run_seeds(first: u64) {
-    let count = std::env::var("DELIVERY_SEED_COUNT").map_or(SEED_COUNT, |it| it.parse().unwrap());
-    (first..count).step_by(3).for_each(run_seed);
+    (first..get_seed_count(SEED_COUNT)).step_by(3).for_each(run_seed);
 }
 
 #[test]

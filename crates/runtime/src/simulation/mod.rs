@@ -54,6 +54,8 @@ pub struct SimulationSettings {
     pub has_hash_collisions: bool,
     /// Whether a quarter of the epochs are stored as an overloaded sequencer stores them.
     pub has_uncompacted_epochs: bool,
+    /// Replaces each destination's budget of returns.
+    pub returns_per_second: Option<u16>,
 }
 
 impl Default for SimulationSettings {
@@ -67,6 +69,7 @@ impl Default for SimulationSettings {
             is_supervised: false,
             has_hash_collisions: false,
             has_uncompacted_epochs: false,
+            returns_per_second: None,
         }
     }
 }

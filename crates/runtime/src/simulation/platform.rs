@@ -92,6 +92,10 @@ impl Platform for Arc<ProcessContext> {
         is_enabled && self.use_random(|random| random.random_ratio(1, 4))
     }
 
+    fn get_return_budget(&self) -> Option<u16> {
+        self.settings.lock().returns_per_second
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         self.use_random(|random| random.fill(bytes));
     }

@@ -1,16 +1,40 @@
-//! Returnable outputs, and the wallet rules that make their destinations return them.
+//! Returnable outputs, and the wallet rules and policies that make their destinations return them.
 
+use std::time::Duration;
+
+use buttonwood_messages::chain::SetClaimPolicy;
 use buttonwood_protocol::limits::{MAX_WITHDRAWAL_OUTPUTS, MIN_LIFETIME_SECONDS};
+use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Amount, ChainId, ClaimMode, Output, OutputTerms, ProtocolVersion, Quota, WalletState,
+    Action, Amount, ChainId, ClaimMode, ClaimPolicy, Output, OutputTerms, PolicyUpdate,
+    ProtocolVersion, Quota, TokenId, VersionedPolicy, WalletState,
 };
 
 use super::Generator;
-use crate::get_token;
 use crate::network::WALLET_COUNT;
+use crate::{Configuration, Target, get_token};
 
 /// Their exits exceed what a destination returns in two seconds, so it postpones some.
-const SPAM_OPERATION_COUNT: usize = 5;
+const SPAM_OPERATION_COUNT: usize = 6;
+/// In a run with spam, only the spam is below this, so that a policy holds no other exit.
+const MINIMUM_AMOUNT: Amount = Amount(2);
+
+impl Configuration {
+    /// Adds returns, with a budget that follows from the seed.
+    pub fn with_returns(mut self) -> Self {
+        self.simulation.returns_per_second =
+            [None, Some(50), Some(2)][(self.seed / 3 % 3) as usize];
+        Self { has_returns: true, ..self }
+    }
+
+    /// True for about a sixth of the runs with returns.
+    fn has_spam(&self) -> bool {
+        self.has_returns
+            && self.seed % 3 == 1
+            && self.protocol_version == ProtocolVersion::V2
+            && self.quota == Quota::default()
+    }
+}
 
 impl Generator {
     /// Draws nothing in a run without returns.
@@ -22,18 +46,18 @@ impl Generator {
         }
     }
 
-    /// About a sixth of the runs with returns have spam. It draws nothing in the others.
+    /// It draws nothing in a run without spam.
     pub(super) fn may_spam(&self) -> bool {
-        let configuration = &self.client.network.configuration;
-        configuration.has_returns
-            && configuration.seed % 3 == 1
-            && configuration.protocol_version == ProtocolVersion::V2
-            && configuration.quota == Quota::default()
-            && self.draw_one_in(30)
+        self.client.network.configuration.has_spam() && self.draw_one_in(10)
     }
 
-    /// Sends returnable exits from `source` to a wallet that their destination has just blocked.
-    pub(super) async fn spam_blocked_wallet(&self, source: ChainId) {
+    pub(super) fn get_min_output_amount(&self) -> Amount {
+        if self.client.network.configuration.has_spam() { MINIMUM_AMOUNT } else { Amount(1) }
+    }
+
+    /// Sends returnable exits from `source` to a wallet that their destination has just blocked. Most are also
+    /// below its new minimum, which half of the runs remove while those exits wait.
+    pub(super) async fn send_spam(&self, source: ChainId) {
         let output = Output {
             recipient: self.client.get_wallet(WALLET_COUNT - 1),
             token: get_token(source),
@@ -46,9 +70,27 @@ impl Generator {
         let sign = |chain, action| self.client.sign_action(chain, 0, u64::MAX, action);
         let block = Action::SetWallet { wallet: output.recipient, state: WalletState::Blocked };
         self.client.submit_operations(vec![sign(output.destination, block)]).await;
-        let outputs = vec![output; MAX_WITHDRAWAL_OUTPUTS];
+        self.set_minimum(output.destination, 1, (output.token, MINIMUM_AMOUNT)).await;
+        let budget = self.client.network.configuration.simulation.returns_per_second;
+        let output_count = budget.map_or(MAX_WITHDRAWAL_OUTPUTS, |rate| 4 * usize::from(rate));
+        let mut outputs = vec![output; output_count];
+        outputs.iter_mut().step_by(4).for_each(|it| it.amount = MINIMUM_AMOUNT);
         let spam = std::iter::repeat_n(Action::Withdraw { outputs }, SPAM_OPERATION_COUNT);
         self.client.submit_operations(spam.map(|action| sign(source, action)).collect()).await;
+        if self.draw_one_in(2) {
+            tokio::time::sleep(Duration::from_millis(self.client.draw_below(10_000))).await;
+            self.set_minimum(output.destination, 2, (output.token, Amount(1))).await;
+        }
+    }
+
+    /// It has no effect after the operator has replaced the authority, so no check sees its answer.
+    async fn set_minimum(&self, chain: ChainId, version: u64, minimum: (TokenId, Amount)) {
+        let policy = ClaimPolicy { minimum_amounts: [minimum].into(), ..ClaimPolicy::default() };
+        let (next, key) = (VersionedPolicy { version, policy }, derive_key("wallet", 0));
+        let update = PolicyUpdate::sign(chain, next, self.client.get_network_id(), &key);
+        let mut client = self.client.with_retry_target(Target::Leader);
+        client.history = Default::default();
+        drop(client.retry_call(chain, SetClaimPolicy { update }).await);
     }
 
     /// The authority's own wallet, which pays the bursts, is never blocked.

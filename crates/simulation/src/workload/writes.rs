@@ -37,7 +37,7 @@ impl Generator {
             return self.send_burst(chain).await;
         }
         if self.may_spam() && !std::mem::replace(&mut self.knowledge.lock().has_sent_spam, true) {
-            return self.spam_blocked_wallet(chain).await;
+            return self.send_spam(chain).await;
         }
         if self.client.network.configuration.has_returns && self.draw_one_in(6) {
             return self.change_wallet_rule(chain).await;
@@ -187,7 +187,7 @@ impl Generator {
             destination: ChainId((source.0 + offset) % chain_count as u32),
             recipient: self.draw_wallet(),
             token: get_token(self.draw_chain()),
-            amount: self.draw_amount(),
+            amount: self.draw_amount().max(self.get_min_output_amount()),
             claim_mode: if self.draw_one_in(3) { ClaimMode::Manual } else { ClaimMode::Automatic },
             reference: None,
             terms: self.draw_terms(),

@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use buttonwood_delivery::MAX_PERIOD_RETURNS;
-use buttonwood_messages::chain::{GetClaim, SetClaimPolicy, SubmitClaim};
+use buttonwood_delivery::MAX_RETURNS_PER_SECOND;
+use buttonwood_messages::chain::{GetClaim, GetClaimProof, SetClaimPolicy, SubmitClaim};
 use buttonwood_messages::credit_waits::{WaitForCredits, WaitMode, WaitOutcome};
 use buttonwood_protocol::limits::{MAX_WITHDRAWAL_OUTPUTS, MIN_LIFETIME_SECONDS};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
     Action, Amount, ChainId, ClaimMode, ClaimPolicy, EpochError, Exit, GroupId, OperationReceipt,
-    Output, OutputTerms, PolicyUpdate, Quota, ReturnReason, VersionedPolicy, WalletState,
+    Output, OutputTerms, PolicyUpdate, Quota, RegistryChange, RegistryVersion, ReturnReason,
+    VersionedPolicy, WalletState,
 };
 use buttonwood_runtime::simulation::Failure;
 use buttonwood_simulation::{
     Client, Cluster, Configuration, Outcome, ReturnLie, get_token, run_seed,
 };
 use buttonwood_transport::testing::list_replicas;
+use futures::future::{join, join_all};
 use tokio::time::Instant;
 
 use crate::support::*;
@@ -67,11 +69,11 @@ async fn claim_output(
     result.err().map(|error| error.return_receipt.expect("the error is a return").reason)
 }
 
-/// Lists the booking time of each return by `chain`.
-fn list_return_times_ms(outcome: &Outcome, chain: ChainId) -> Vec<u64> {
+/// Lists the booking time and the reason of each return by `chain`.
+fn list_returns(outcome: &Outcome, chain: ChainId) -> Vec<(u64, ReturnReason)> {
     Vec::from_iter(outcome.epochs[chain.0 as usize].iter().flat_map(|epoch| {
         let time_ms = epoch.certificate.inclusion.get_checkpoint().time_ms;
-        epoch.record.witness.input.extension.returns.iter().map(move |_| time_ms)
+        epoch.record.witness.input.extension.returns.iter().map(move |it| (time_ms, it.reason))
     }))
 }
 
@@ -196,13 +198,69 @@ fn spam_is_returned_within_the_budget_and_delays_no_other_exit_of_its_source() {
             }
             (latency, client.endpoint.get_host().get_unix_time_ms())
         });
-    let times_ms = list_return_times_ms(&settle_and_check(cluster), DESTINATION);
-    assert_eq!(times_ms.len(), SPAM_COUNT);
-    assert!(times_ms[SPAM_COUNT / 2] > settled_at_ms, "the payments had no backlog beside them");
+    let returns = list_returns(&settle_and_check(cluster), DESTINATION);
+    assert_eq!(returns.len(), SPAM_COUNT);
+    let refused = returns.iter().filter(|it| it.1 == ReturnReason::UnacceptedToken);
+    let times_ms = Vec::from_iter(refused.map(|it| it.0));
+    assert_eq!(times_ms.len(), SPAM_COUNT / 2);
+    assert!(times_ms[SPAM_COUNT / 4] > settled_at_ms, "the payments had no backlog beside them");
     assert!(latency < 2 * SECOND, "{latency:?} of simulated time");
     // Five seconds overlap six periods, and certificates can bunch up by one more.
-    let window = 7 * MAX_PERIOD_RETURNS;
+    let window = 7 * usize::from(MAX_RETURNS_PER_SECOND);
     assert!(times_ms.windows(window + 1).all(|times| times[window] - times[0] > 5_000));
+}
+
+#[test]
+fn a_blocked_source_gets_50_returns_a_second_for_its_own_claims() {
+    let cluster = &mut Cluster::start(Configuration::new(6));
+    cluster.run_as_operator("claiming for a blocked source", |client| async move {
+        let policy = ClaimPolicy { blocked_sources: [SOURCE].into(), ..ClaimPolicy::default() };
+        set_policy(&client, DESTINATION, 1, policy).await;
+        let output = build_output(&client, OutputTerms::Returnable);
+        let outputs = vec![Output { claim_mode: ClaimMode::Manual, ..output }; 400];
+        let position = withdraw(&client, outputs).await.get_exits()[0].position;
+        let call = GetClaimProof { position, max_exit_count: 400, exit_root_height: None };
+        client.submit_claim(client.retry_call(SOURCE, call).await.unwrap().bundle).await;
+    });
+    let returns = list_returns(&settle_and_check(cluster), DESTINATION);
+    assert_eq!(returns.len(), 400);
+    assert!(returns[399].0 - returns[0].0 > 4_000, "{:?} to {:?}", returns[0], returns[399]);
+}
+
+#[test]
+fn returns_at_a_large_quota_delay_no_payment_of_a_destination_with_a_small_one() {
+    const SPAM_SECONDS: usize = 3;
+    let quota = Quota { exits_per_second: 30_000, burst_seconds: 1 };
+    let cluster = &mut Cluster::start(Configuration { quota, ..Configuration::new(7) });
+    cluster.run_as_operator("lowering the quota", |client| async move {
+        let quota = Quota { exits_per_second: 5, burst_seconds: 1 };
+        let change = RegistryChange::SetChainQuota { chain: DESTINATION, quota };
+        client.update_registry(RegistryVersion(1), change).await;
+        block_wallet(&client, DESTINATION, BLOCKED_WALLET).await;
+    });
+    let latency = cluster.run_as_operator("paying beside returns", move |client| async move {
+        let output = build_output(&client, OutputTerms::Returnable);
+        let to_blocked = Output { recipient: client.get_wallet(BLOCKED_WALLET), ..output };
+        let count = SPAM_SECONDS * quota.exits_per_second as usize / MAX_WITHDRAWAL_OUTPUTS;
+        let spam = (0..count).map(async |index| {
+            tokio::time::sleep(SECOND * (SPAM_SECONDS * index) as u32 / count as u32).await;
+            withdraw(&client, vec![to_blocked; MAX_WITHDRAWAL_OUTPUTS]).await;
+        });
+        let payments = (0..3 * SPAM_SECONDS as u32).map(async |index| {
+            tokio::time::sleep(SECOND * index / 2).await;
+            let outputs = vec![Output { destination: SOURCE, ..output }];
+            let (started_at, action) = (Instant::now(), Action::Withdraw { outputs });
+            let receipt = execute_action(&client, DESTINATION, action).await;
+            assert_eq!(wait_for_outcome(&client, receipt.get_exits()[0]).await, None);
+            started_at.elapsed()
+        });
+        join(join_all(spam), join_all(payments)).await.1.into_iter().max().unwrap()
+    });
+    let outcome = settle_and_check(cluster);
+    assert_eq!(list_returns(&outcome, DESTINATION).len(), 30_000 * SPAM_SECONDS);
+    let mut epochs = outcome.epochs[DESTINATION.0 as usize].iter();
+    assert!(epochs.all(|epoch| !epoch.certificate.inclusion.is_over_quota));
+    assert!(latency < 2 * SECOND, "{latency:?} of simulated time");
 }
 
 #[test]
@@ -224,7 +282,7 @@ fn postponed_returns_outlast_the_power_loss_of_both_chains_and_take_no_quota() {
             cluster.restart_machine(machine);
         }
     }
-    assert_eq!(list_return_times_ms(&settle_and_check(cluster), DESTINATION).len(), SPAM_COUNT);
+    assert_eq!(list_returns(&settle_and_check(cluster), DESTINATION).len(), SPAM_COUNT);
 }
 
 #[test]
@@ -254,13 +312,13 @@ fn the_hub_refuses_each_lie_about_returns_for_its_own_cause() {
         let refusal = cluster.wait_for_task("lying", cluster.start_lie(DESTINATION, lie));
         assert!(refusal.as_ref().is_some_and(|it| it.contains(&expected)), "{lie:?}: {refusal:?}");
     }
-    assert_eq!(list_return_times_ms(&settle_and_check(cluster), DESTINATION).len(), 1);
+    assert_eq!(list_returns(&settle_and_check(cluster), DESTINATION).len(), 1);
 }
 
 fn run_seeds(seeds: std::ops::Range<u64>, modify: fn(Configuration) -> Configuration) {
     let reports = Vec::from_iter(seeds.map(|seed| {
         println!("seed {seed}");
-        run_seed(modify(Configuration { has_returns: true, ..Configuration::draw(seed) }))
+        run_seed(modify(Configuration::draw(seed).with_returns()))
     }));
     for name in ["run: returns", "error: TRANSFER_RETURNED"] {
         assert!(reports.iter().any(|report| report.counters.get_count(name) > 0), "no {name}");

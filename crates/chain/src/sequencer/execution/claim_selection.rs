@@ -32,30 +32,33 @@ pub fn find_policy_hold(
 #[derive(PartialEq)]
 enum Selection {
     Credit,
-    Return(ReturnReason),
+    /// If the policy refuses the exit, the return needs a budget of returns. Otherwise it is charged as a credit.
+    Return {
+        reason: ReturnReason,
+        is_refused: bool,
+    },
     /// In the epoch at this height, or with height 0 in an applied one.
     Spent(Height),
     Refused(ApiError),
-    /// Its source sends it again within the budget of returns.
-    Postponed(ApiError),
     /// Its deadline may have passed. A delivery waits until that is known.
     Undecided(ApiError),
 }
 
 impl Selection {
     fn is_claimed(&self) -> bool {
-        matches!(self, Self::Credit | Self::Return(_))
+        matches!(self, Self::Credit | Self::Return { .. })
     }
 }
 
 /// A chain's own exits bound the returns to it, so they take nothing from their source's budget.
 fn is_charged(exit: &ClaimedExit, selection: &Selection) -> bool {
-    *selection == Selection::Credit && !exit.payment.terms.is_return()
+    matches!(selection, Selection::Credit | Selection::Return { is_refused: false, .. })
+        && !exit.payment.terms.is_return()
 }
 
 /// Each run is one update of the nullifier set. Crediting only a prefix of the exits adds none.
 fn count_credited_runs(exits: &[ClaimedExit], selections: &[Selection]) -> usize {
-    let credited = exits.iter().zip(selections).filter(|(_, it)| **it == Selection::Credit);
+    let credited = exits.iter().zip(selections).filter(|(_, it)| it.is_claimed());
     let mut run_end = None;
     credited
         .filter(|(exit, _)| run_end.replace(exit.position.next()) != Some(exit.range_start))
@@ -80,7 +83,7 @@ impl Execution<'_> {
             false => claimed_count,
         };
         let return_count =
-            selections.iter().filter(|it| matches!(it, Selection::Return(_))).count();
+            selections.iter().filter(|it| matches!(it, Selection::Return { .. })).count();
         if !self.executor.draft.has_room_for_bundle(&job.bundle, run_count, return_count) {
             return Some(job);
         }
@@ -96,12 +99,11 @@ impl Execution<'_> {
             let message = format!("the budget for claims from chain {source} is used up for now");
             *selection = Selection::Refused(ApiError::new(ErrorCode::Overloaded, message));
         }
-        let mut postponed = PostponedExits::default();
-        let mut credited_count = claimed_count - (unspent_count - charged_count);
-        if return_count > 0 {
-            credited_count -=
-                self.add_returns(&bundle, &mut selections, return_count, &mut postponed);
-        }
+        let postponed = match return_count {
+            0 => PostponedExits::default(),
+            _ => self.add_returns(&bundle, &mut selections),
+        };
+        let credited_count = claimed_count - (unspent_count - charged_count) - postponed.count;
 
         let credit = compute_bundle_credit(bundle.exits.len());
         let certified_at_ms = bundle.inclusion.get_checkpoint().time_ms;
@@ -133,11 +135,9 @@ impl Execution<'_> {
         let (draft_height, mut required_height) = (self.executor.draft.content.height, Height(0));
         let results = Vec::from_iter(selections.into_iter().map(|selection| {
             required_height = match selection {
-                Selection::Credit | Selection::Return(_) => draft_height,
+                Selection::Credit | Selection::Return { .. } => draft_height,
                 Selection::Spent(height) => required_height.max(height),
-                Selection::Refused(error)
-                | Selection::Postponed(error)
-                | Selection::Undecided(error) => return Err(error),
+                Selection::Refused(error) | Selection::Undecided(error) => return Err(error),
             };
             Ok(())
         }));
@@ -149,38 +149,40 @@ impl Execution<'_> {
         None
     }
 
-    /// Adds to the draft as many of the `return_count` selected returns as the budget allows, and returns
-    /// how many it has postponed instead. `postponed` gets every postponed exit.
+    /// Adds the selected returns to the draft, except those beyond their budget.
     fn add_returns(
         &mut self,
         bundle: &VerifiedClaims,
         selections: &mut [Selection],
-        return_count: usize,
-        postponed: &mut PostponedExits,
-    ) -> usize {
+    ) -> PostponedExits {
         let (source, executor) = (bundle.source.chain, &mut *self.executor);
-        let allowed_count = match return_count {
-            0 => 0,
-            _ => executor.return_budget.take_returns(source, return_count, self.now),
-        };
-        let mut added_count = 0;
+        let needs_budget =
+            |it: &Selection| matches!(it, Selection::Return { is_refused: true, .. });
+        let refused_count = selections.iter().filter(|it| needs_budget(it)).count();
+        let (mut allowed_count, mut postponed) = (0, PostponedExits::default());
+        if refused_count > 0 {
+            let is_restricted = bundle.inclusion.is_over_quota
+                || self.rules.policy.policy.blocked_sources.contains(&source);
+            let budget = match is_restricted {
+                true => &mut executor.restricted_return_budget,
+                false => &mut executor.return_budget,
+            };
+            allowed_count = budget.take_returns(source, refused_count, self.now);
+            let share = (!is_restricted).then(|| budget.get_share());
+            postponed = PostponedExits { count: refused_count - allowed_count, share };
+        }
         for (exit, selection) in bundle.exits.iter().zip(selections) {
-            match *selection {
-                Selection::Return(reason) if added_count < allowed_count => {
-                    executor.draft.push_return(source, exit, reason);
-                    added_count += 1;
-                }
-                Selection::Return(_) => {
-                    let message =
-                        format!("the budget for returns to chain {source} is used up for now");
-                    *selection =
-                        Selection::Postponed(ApiError::new(ErrorCode::Overloaded, message));
-                    postponed.add_exit(exit);
-                }
-                _ => {}
+            let Selection::Return { reason, is_refused } = *selection else { continue };
+            if is_refused && allowed_count == 0 {
+                let message =
+                    format!("the budget for returns to chain {source} is used up for now");
+                *selection = Selection::Refused(ApiError::new(ErrorCode::Overloaded, message));
+            } else {
+                allowed_count -= usize::from(is_refused);
+                executor.draft.push_return(source, exit, reason);
             }
         }
-        return_count - allowed_count
+        postponed
     }
 
     fn select_exits(&mut self, job: &ClaimJob<VerifiedClaims>) -> Vec<Selection> {
@@ -212,6 +214,7 @@ impl Execution<'_> {
             if exit.payment.terms.is_returnable()
                 && (is_manual || !matches!(hold, Some(PolicyHold::BlockedSource(_))))
             {
+                let is_refused = hold.is_some();
                 match self.find_return_reason(&exit.payment, hold) {
                     Ok(None) => {}
                     // Nobody could credit the return, whereas the exit may yet be accepted.
@@ -223,7 +226,9 @@ impl Execution<'_> {
                             message,
                         ));
                     }
-                    Ok(Some(reason)) => return Selection::Return(reason),
+                    Ok(Some(reason)) => {
+                        return Selection::Return { reason, is_refused };
+                    }
                     Err(error) => return Selection::Undecided(error),
                 }
             } else if let Some(hold) = hold {

@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use buttonwood_delivery::ReturnBudget;
+use buttonwood_delivery::{MAX_RETURNS_PER_SECOND, ReturnBudget};
 use buttonwood_messages::aggregator::QuotaLevel;
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
@@ -49,6 +49,8 @@ use crate::state::{
 
 /// How often deliveries that wait for their source's budget are tried again.
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Enough for the users of a blocked chain to get their money back, and too little for its spam to cost much.
+const RESTRICTED_RETURNS_PER_SECOND: u16 = 50;
 /// The time to decide about one operation or exit.
 const ITEM_COST: Duration = Duration::from_micros(3);
 
@@ -68,6 +70,8 @@ pub struct Executor {
     quota_queue: QuotaQueue,
     budgets: ClaimBudgets,
     return_budget: ReturnBudget,
+    /// For the exits of blocked sources, and the refused ones of epochs over quota.
+    restricted_return_budget: ReturnBudget,
     budget_retry_at: Option<Instant>,
     deadline_waits: DeadlineWaits,
 }
@@ -155,10 +159,15 @@ impl Executor {
             .with_revived_records(list_revived_refusals(store, header.timestamp_ms)),
             quota_queue: QuotaQueue::default(),
             budgets: ClaimBudgets::default(),
-            return_budget: ReturnBudget::default(),
+            return_budget: ReturnBudget::new(MAX_RETURNS_PER_SECOND),
+            restricted_return_budget: ReturnBudget::new(RESTRICTED_RETURNS_PER_SECOND),
             budget_retry_at: None,
             deadline_waits: DeadlineWaits::default(),
         }
+    }
+
+    pub fn set_return_budget(&mut self, returns_per_second: u16) {
+        self.return_budget = ReturnBudget::new(returns_per_second);
     }
 
     pub fn get_draft_status(&self) -> DraftStatus {

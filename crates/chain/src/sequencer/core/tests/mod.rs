@@ -27,7 +27,7 @@ fn oldest_job_sets_the_deadline_and_later_jobs_cause_no_action() {
         at 1030    -> verify 0
         verify 0   -> execute 3 jobs
         execute    -> propose 2 with 3 items, storing 1; timer 4030
-        commit     -> deliver 0: Committed { credited_count: 1, postponed: PostponedExits { count: 0, ranges: [] } }
+        commit     -> deliver 0: Committed { credited_count: 1, postponed: PostponedExits { count: 0, share: None } }
         certify    -> pay 1: 2.0; pay 2: 2.1
         at 4030    -> execute 0 jobs
         execute    -> propose 3 with 0 items, storing 2; timer 7030";
