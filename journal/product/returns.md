@@ -17,7 +17,7 @@ Only the chosen ones were built.
 | | One enumeration of alignment 1 | Chosen. A deadline and an original position exclude each other, so it fits the padding, and `Payment` keeps its 160 bytes. |
 | Fetching refused exits | The filter passes every returnable exit | Rejected. A source could make a destination verify its whole quota of exits that it cannot return yet. |
 | | The destination scans its sources | Rejected. With pushed delivery it has no cursors and calls no source, and a scan would add both for every pair. |
-| | The source offers, and the destination grants | Chosen. It reuses the notices' path, and the source stores one range for each destination. |
+| | The source offers, and the destination grants | Chosen, and later [replaced](../network/paced-returns.md). |
 | Wallet states | A table of their own | Rejected. It would repeat what records have: rewinding, snapshots, replay, audit and reads. |
 | | Records under reserved keys | Chosen. One more record says whether a chain has any, and is cached, so other chains read nothing for a payment. |
 | A return in the rows | A credit column for the reason | Rejected. The epoch's extension already holds the list, as the witness needs it. |
