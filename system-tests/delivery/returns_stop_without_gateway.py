@@ -31,7 +31,7 @@ def test_returns_without_any_gateway(network: Devnet) -> Verdict:
 
     def count_unreturned_exits() -> int:
         metrics = (replica.fetch_metrics(5) for replica in network.list_replicas("chain-0"))
-        return refused_count - sum(int(it.get("buttonwood_chain_credits_total", 0)) for it in metrics)
+        return refused_count - sum(int(it.get("chain_credits_total", 0)) for it in metrics)
 
     poll_until(lambda: count_unreturned_exits() == 0, TIMEOUT_SECONDS, 1)
     unreturned_count = count_unreturned_exits()

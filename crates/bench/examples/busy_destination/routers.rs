@@ -134,7 +134,13 @@ impl Routers {
         match addressed.message {
             PeerMessage::Notice(claimed) => {
                 let (generation, filter_id, is_truncated) = Default::default();
-                let answer = Acknowledgement { generation, claimed, filter_id, is_truncated };
+                let answer = Acknowledgement {
+                    generation,
+                    claimed,
+                    filter_id,
+                    is_truncated,
+                    return_share: None,
+                };
                 let item = RouterItem::Message(PeerMessage::Acknowledgement(answer));
                 return Some((addressed.recipient, item));
             }

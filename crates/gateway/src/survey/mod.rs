@@ -251,7 +251,9 @@ mod tests {
                     self.build_reply(Fault::SourceRead, reply)
                 }
                 ChainRequest::FindGapStart(_) => Ok(ChainReply::FindGapStart(Position(0))),
-                ChainRequest::GetPolicyHolds(_) => Ok(ChainReply::GetPolicyHolds(vec![self.hold])),
+                ChainRequest::GetPolicyHolds(_) => {
+                    Ok(ChainReply::GetPolicyHolds(vec![self.hold.clone()]))
+                }
                 _ => {
                     let page = CursorPage { items: vec![Position(0)], next: None };
                     self.build_reply(Fault::DestinationRead, ChainReply::FilterUnclaimed(page))
@@ -337,7 +339,7 @@ mod tests {
             (PaymentTerms::Returnable, PolicyHold::Returned, 0),
             (PaymentTerms::Final, PolicyHold::BelowMinimum(TOKEN), 0),
         ] {
-            let (gateway, _) = build_holding_gateway(terms, Some(hold));
+            let (gateway, _) = build_holding_gateway(terms, Some(hold.clone()));
             let (mut reports, mut planner, cache) = Default::default();
             let survey = gateway.survey_deliveries(&mut reports, &mut planner, &cache).await;
             assert_eq!(survey.undelivered_exits.len(), expected, "{terms:?} with {hold:?}");
