@@ -125,17 +125,14 @@ impl fmt::Display for ApiKeyEntry {
 /// Returns the entry or the error of each line that is not empty or a comment. No error quotes its line.
 pub fn parse_api_keys(text: &str) -> Vec<Result<ApiKeyEntry, String>> {
     let mut hashes = BTreeSet::new();
-    let lines =
-        (1..).zip(text.trim_start_matches('\u{feff}').lines()).filter_map(|(number, line)| {
-            let line = line.split('#').next().filter(|line| !line.trim().is_empty())?;
-            let entry = ApiKeyEntry::parse_line(line).and_then(|entry| {
-                hashes
-                    .insert(entry.hash)
-                    .then_some(entry)
-                    .ok_or("an earlier line has the same hash")
-            });
-            Some(entry.map_err(|cause| format!("line {number}: {cause}")))
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+    let lines = (1..).zip(text.split(['\r', '\n'])).filter_map(|(number, line)| {
+        let line = line.split('#').next().filter(|line| !line.trim().is_empty())?;
+        let entry = ApiKeyEntry::parse_line(line).and_then(|entry| {
+            hashes.insert(entry.hash).then_some(entry).ok_or("an earlier line has the same hash")
         });
+        Some(entry.map_err(|cause| format!("line {number}: {cause}")))
+    });
     lines.collect()
 }
 
@@ -162,6 +159,7 @@ mod tests {
         let entries = Vec::from_iter(parse_api_keys(&text).into_iter().map(Result::unwrap));
         let lines = Vec::from_iter(entries.iter().map(ApiKeyEntry::to_string));
         assert_eq!(lines, [format!("{hash} 0,3 bank"), format!("{other} all auditor")]);
+        assert_eq!(parse_api_keys(&text.replace("\r\n", "\r")), parse_api_keys(&text));
         for ending in ["", " 0", " 0, 3 bank", " 0,,3 bank", " -1 bank", " ALL bank", "0 0 bank"] {
             assert!(parse_api_keys(&format!("{hash}{ending}"))[0].is_err(), "{ending:?}");
         }

@@ -28,7 +28,13 @@ impl From<ApiError> for proto::Error {
 
 impl From<proto::Error> for ApiError {
     /// A code from a later version becomes a general one that is retried the same way.
-    fn from(error: proto::Error) -> Self {
+    fn from(mut error: proto::Error) -> Self {
+        // Programs print these, and a server or a chain may lie.
+        for text in [&mut error.code, &mut error.message] {
+            if text.contains(char::is_control) {
+                *text = text.replace(char::is_control, " ");
+            }
+        }
         let retry_after_ms = error.retry_after_ms.try_into().unwrap_or(u16::MAX);
         let is_server_overloaded = error.server_overloaded;
         let Some(code) = find_code(&error.code) else {
@@ -120,4 +126,16 @@ pub fn convert_connect_error(error: &ConnectError) -> proto::Error {
         };
         ApiError::new(code, error.message.as_deref().unwrap_or(error.code.as_str())).into()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_servers_error_is_one_line_without_control_characters() {
+        let (code, message) = ("NEW\u{1b}".to_owned(), "a\r\u{9b}\nb".to_owned());
+        let error = ApiError::from(proto::Error { code, message, ..Default::default() });
+        assert_eq!(error.message, "NEW : a   b");
+    }
 }

@@ -212,6 +212,12 @@ impl ClaimWait {
         }
     }
 
+    /// Returns whether the destination may have credited or returned the exit.
+    pub fn is_outcome_unknown(&self) -> bool {
+        use ClaimWait::*;
+        matches!(self, ExternalDestination | ClosedDestination | UnansweredDestination)
+    }
+
     pub fn get_waiting_for(&self) -> WaitingFor {
         match self {
             Self::AutomaticDelivery => WAITING_FOR_AUTOMATIC_DELIVERY,
@@ -362,6 +368,7 @@ fn describe_output(output: &OutputStatus, detail: Detail) -> proto::OutputStatus
         OutputStatus::Returned(receipt) => (Some(receipt.certificate.header.height), None),
     };
     proto::OutputStatus {
+        has_credited_return: false,
         stage: proto::Stage::from(output.get_stage()).into(),
         waiting_for: output.get_waiting_for().into(),
         destination_height: height.map(|height| height.0),

@@ -4,7 +4,7 @@ use buttonwood_client::listings::{
     EntryKind, HistoryEntry, HistoryQuery, MAX_PAGE_ITEMS, Order, Page, PageRequest, TransferMatch,
     UnclaimedQuery, UnclaimedTransfer, WalletRole,
 };
-use buttonwood_client::{ApiError, Client, ErrorCode, RetryPolicy, TransferQuery};
+use buttonwood_client::{ApiError, ClaimWait, Client, ErrorCode, RetryPolicy, TransferQuery};
 use buttonwood_protocol::{Address, ChainId, Reference, Registry, TransferId};
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use futures::StreamExt;
@@ -175,7 +175,8 @@ async fn read_pages<T>(
 ) -> Result<(Page<T>, Option<ApiError>), ApiError> {
     let (mut has_page, mut page_error) = (false, None);
     let next = Some(PageRequest { size: None, token: page_token });
-    let mut joined = Page { items: Vec::new(), next, unanswered_chains: Vec::new() };
+    let mut joined =
+        Page { items: Vec::new(), next, unanswered_chains: Vec::new(), has_denied_chains: false };
     while let Some(request) = &mut joined.next
         && joined.items.len() < limit as usize
     {
@@ -190,6 +191,7 @@ async fn read_pages<T>(
         has_page = true;
         joined.items.extend(page.items);
         joined.unanswered_chains.extend(page.unanswered_chains);
+        joined.has_denied_chains |= page.has_denied_chains;
         joined.next = page.next;
     }
     joined
@@ -200,7 +202,7 @@ async fn read_pages<T>(
 }
 
 /// Fails, with the items that were found, after a `page_error`, or if a chain that is not closed did
-/// not answer.
+/// not answer. It also fails without an item if the API key has limited the search.
 fn finish_report<T>(
     name: &str,
     items: Vec<Value>,
@@ -216,6 +218,9 @@ fn finish_report<T>(
             .map(|(chain, error)| json!({ "chain": chain.0, "cause": error.message }))
             .collect();
     }
+    if page.has_denied_chains {
+        report["has_denied_chains"] = json!(true);
+    }
     if let Some(error) = page_error {
         return Err(Failure::from(error).with_partial_report(report));
     }
@@ -223,7 +228,15 @@ fn finish_report<T>(
     let mut missing = page.unanswered_chains.iter().filter(|(chain, error)| {
         error.code != ErrorCode::NotFound || !registry.is_chain_closed(*chain)
     });
-    let Some((_, first_error)) = missing.next() else { return Ok(report) };
+    let Some((_, first_error)) = missing.next() else {
+        if !page.has_denied_chains || !page.items.is_empty() {
+            return Ok(report);
+        }
+        let message = "the API key's chains have no match, and the others were not searched";
+        return Err(
+            Failure::from_code(ErrorCode::AccessDenied, message).with_partial_report(report)
+        );
+    };
     let count = 1 + missing.count();
     let message = format!("the list lacks the results of {count} chains: {}", first_error.message);
     Err(Failure::from_code(ErrorCode::Unavailable, message).with_partial_report(report))
@@ -250,6 +263,11 @@ fn describe_entry(entry: &HistoryEntry, registry: &Registry) -> Value {
 
 fn describe_unclaimed(transfer: &UnclaimedTransfer, registry: &Registry) -> Value {
     let payment = &transfer.payment;
+    let outcome = match &transfer.wait {
+        ClaimWait::Returned => "returned",
+        wait if wait.is_outcome_unknown() => "unknown",
+        _ => "unclaimed",
+    };
     let view = json!({
         "source": transfer.source.0,
         "position": transfer.position.to_string(),
@@ -261,6 +279,7 @@ fn describe_unclaimed(transfer: &UnclaimedTransfer, registry: &Registry) -> Valu
         "recipient": payment.recipient.to_string(),
         "transfer_id": payment.transfer_id.to_string(),
         "reference": payment.reference.as_ref().map(Reference::as_str),
+        "outcome": outcome,
         "waiting_for": transfer.wait.to_string(),
     });
     add_terms(add_amount(view, payment.token, payment.amount, registry), payment.terms)

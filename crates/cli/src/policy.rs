@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use crate::arguments::GlobalOptions;
 use crate::connection::{confirm_registry, connect};
 use crate::failure::Failure;
+use crate::output::print_notice;
 use crate::signing::{KeyArguments, create_prepared_file};
 use crate::views::add_amount;
 
@@ -127,7 +128,7 @@ impl PolicyChanges {
     }
 }
 
-/// The issuer confirms a token that is not listed, unless it runs other software.
+/// The issuer confirms a token that is not listed, unless it runs other software or the API key is not for it.
 async fn check_token_exists(client: &Client, token: TokenId) -> Result<(), ApiError> {
     let (registry, issuer) = (client.get_registry(), token.issuer);
     if registry.get_token_listing(token).is_some() || registry.lacks_replicas(issuer) {
@@ -135,7 +136,15 @@ async fn check_token_exists(client: &Client, token: TokenId) -> Result<(), ApiEr
     }
     let mut next_page = Some(PageRequest::default());
     while let Some(request) = next_page {
-        let (page, _) = client.get_balance_tree(issuer, &request).await?;
+        let (page, _) = match client.get_balance_tree(issuer, &request).await {
+            Err(error) if error.code == ErrorCode::AccessDenied => {
+                print_notice(&format!(
+                    "the API key is not for chain {issuer}, so token {token} was not looked up"
+                ));
+                return Ok(());
+            }
+            result => result?,
+        };
         if page.items.iter().any(|holding| holding.token == token && holding.supply.is_some()) {
             return Ok(());
         }

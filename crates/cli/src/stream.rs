@@ -92,7 +92,11 @@ pub async fn run_command(
     let mut stream = stream.with_previous_hash(previous_hash).with_new_reader(new_reader);
     while to_height.is_none_or(|to_height| stream.get_next_height() <= to_height) {
         let (height, previous_hash) = (stream.get_next_height(), stream.get_previous_hash());
-        let add_resumption = |error: ApiError| match error.is_retriable() {
+        let is_resumable = |error: &ApiError| {
+            error.is_retriable()
+                || matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::AccessDenied)
+        };
+        let add_resumption = |error: ApiError| match is_resumable(&error) {
             true => Failure::from(error).with_note(describe_resumption(
                 height,
                 previous_hash,

@@ -49,6 +49,8 @@ pub struct Page<T> {
     pub next: Option<PageRequest>,
     /// The chains whose items are missing, in a listing over many chains.
     pub unanswered_chains: Vec<(ChainId, ApiError)>,
+    /// Whether a search has left out chains because the API key is not for them.
+    pub has_denied_chains: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -95,6 +97,7 @@ fn parse_page<'a, M, T>(
         items: accept_field(items.iter().map(parse_item).collect())?,
         next: token.map(|token| PageRequest { size: request.size, token: Some(token) }),
         unanswered_chains: accept_field(unanswered_chains.iter().map(parse_chain).collect())?,
+        has_denied_chains: false,
     })
 }
 
@@ -208,9 +211,14 @@ impl Client {
                     page_size: page.size,
                     page_token: page.get_token(),
                 };
-                let proto::FindTransfersResponse { matches, next_page_token, unanswered_chains } =
-                    server.stub.find_transfers(request).await?.into_owned();
+                let proto::FindTransfersResponse {
+                    matches,
+                    next_page_token,
+                    unanswered_chains,
+                    has_denied_chains,
+                } = server.stub.find_transfers(request).await?.into_owned();
                 parse_page(page, &matches, TryInto::try_into, &next_page_token, &unanswered_chains)
+                    .map(|page| Page { has_denied_chains, ..page })
             })
         };
         self.retry_incomplete_page(source, read_page).await
@@ -230,10 +238,15 @@ impl Client {
                     include_incoming: false,
                 };
                 let proto::FindWalletResponse {
-                    chains, next_page_token, unanswered_chains, ..
+                    chains,
+                    next_page_token,
+                    unanswered_chains,
+                    has_denied_chains,
+                    ..
                 } = server.stub.find_wallet(request).await?.into_owned();
                 let parse_chain = |chain: &u32| Ok(ChainId(*chain));
                 parse_page(page, &chains, parse_chain, &next_page_token, &unanswered_chains)
+                    .map(|page| Page { has_denied_chains, ..page })
             })
         };
         self.retry_incomplete_page(None, read_page).await

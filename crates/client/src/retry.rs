@@ -195,8 +195,8 @@ pub(crate) struct Retry<'a> {
     /// Whether `NOT_CERTIFIED` means that the server has waited, so that it needs no longer backoff.
     is_long_poll: bool,
     min_attempt_timeout: Duration,
-    /// The URLs that answered `WRONG_CHAIN`, or named a sequencer that did.
-    wrong_chain_urls: BTreeSet<String>,
+    /// The URLs that answered `WRONG_CHAIN` or `UNAUTHENTICATED`, or named a sequencer that did.
+    refusing_urls: BTreeSet<String>,
     /// The URL that named a sequencer in the previous attempt.
     redirecting_url: Option<String>,
     /// Explains more than the timeout of an attempt that the deadline cut short.
@@ -222,7 +222,7 @@ impl<'a> Retry<'a> {
             retry_count: 0,
             is_long_poll: false,
             min_attempt_timeout: Duration::ZERO,
-            wrong_chain_urls: BTreeSet::new(),
+            refusing_urls: BTreeSet::new(),
             redirecting_url: None,
             last_error: None,
             has_left_overloaded_server: false,
@@ -296,11 +296,11 @@ impl<'a> Retry<'a> {
         }
         let redirecting_url = failure.sequencer_address.map(|_| server.url.clone());
         let redirecting_url = std::mem::replace(&mut self.redirecting_url, redirecting_url);
-        if error.code == ErrorCode::WrongChain {
-            // Another server may be a gateway, or a replica of the right chain.
-            self.wrong_chain_urls.extend(redirecting_url);
-            let is_new = self.wrong_chain_urls.insert(server.url.clone());
-            if routes.get_servers().iter().all(|known| self.wrong_chain_urls.contains(&known.url)) {
+        if matches!(error.code, ErrorCode::WrongChain | ErrorCode::Unauthenticated) {
+            // Another server may be a gateway, a replica of the right chain, or have newer keys.
+            self.refusing_urls.extend(redirecting_url);
+            let is_new = self.refusing_urls.insert(server.url.clone());
+            if routes.get_servers().iter().all(|known| self.refusing_urls.contains(&known.url)) {
                 return Err(error);
             }
             if is_new {

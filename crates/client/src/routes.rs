@@ -55,7 +55,10 @@ struct Route {
 /// Returns whether another server may answer differently.
 fn is_server_specific(code: ErrorCode) -> bool {
     use ErrorCode::*;
-    matches!(code, Unavailable | NotSequencer | WrongChain | ChainStopped | InvalidResponse)
+    matches!(
+        code,
+        Unavailable | NotSequencer | WrongChain | ChainStopped | InvalidResponse | Unauthenticated
+    )
 }
 
 async fn try_connection(address: String) -> bool {

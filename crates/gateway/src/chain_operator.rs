@@ -7,6 +7,7 @@ use buttonwood_messages::chain_rules::GetChainRules;
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{PolicyUpdate, Position, VersionedPolicy};
 
+use crate::access::{Scope, check_submission};
 use crate::gateway::{CallResult, Gateway};
 
 /// The items that a call with a policy counts as.
@@ -51,9 +52,11 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::SetClaimPolicyRequest,
+        scope: &Scope,
     ) -> CallResult<proto::ClaimPolicyResponse> {
         let update: PolicyUpdate = decode_field("update", &request.update)?;
         let (chain, call) = (update.chain, SetClaimPolicy { update });
+        check_submission(scope, &[chain])?;
         call.check_limits()?;
         self.call_chain(client, chain, POLICY_ITEMS, call).await.map(describe_policy)
     }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
-use crate::access::{Scope, report_denial};
+use crate::access::{Scope, check_submission, report_denial};
 use crate::admission::{CallKind, Permit};
 use crate::gateway::{CallResult, Gateway, WINDOWED_CALL_TIMEOUT, refuse_reply};
 
@@ -70,6 +70,17 @@ fn parse_bundle(request: &proto::ClaimRequest) -> Result<ClaimBundle, ApiError> 
     }
 }
 
+/// Without the source's key, a position that has no certified exit looks like one of another chain's exit.
+fn redact_proof_error(error: proto::Error, source: ChainId, scope: &Scope) -> proto::Error {
+    use ErrorCode::*;
+    match ApiError::from(error.clone()).code {
+        // The registry or the server's own load has decided these.
+        UnknownChain | WrongChain | NotSequencer | Overloaded => error,
+        code if code == NotCertified || !code.is_retriable() => report_denial(scope).into(),
+        _ => proto::Error { message: format!("chain {source} cannot give a proof now"), ..error },
+    }
+}
+
 impl Gateway {
     pub async fn get_claim_proof(
         &self,
@@ -83,10 +94,17 @@ impl Gateway {
         check_length("max_exit_count", max_exit_count as usize, MAX_BUNDLE_EXITS)?;
         let exit_root_height = parse_optional_height("exit_root_height", request.exit_root_height)?;
         let call = GetClaimProof { position, max_exit_count, exit_root_height };
-        let proof = self.call_chain(client, source, max_exit_count as usize, call).await?;
-        if !scope.contains(source) && !scope.contains(proof.bundle.destination) {
-            return Err(report_denial(scope).into());
-        }
+        let read_proof = self.call_chain(client, source, max_exit_count as usize, call);
+        let proof = match scope.contains(source) {
+            true => read_proof.await?,
+            // Its proof has another of the source's certificates.
+            false if exit_root_height.is_some() => return Err(report_denial(scope).into()),
+            false => match read_proof.await {
+                Ok(proof) if scope.contains(proof.bundle.destination) => proof,
+                Ok(_) => return Err(report_denial(scope).into()),
+                Err(error) => return Err(redact_proof_error(error, source, scope)),
+            },
+        };
         Ok(proto::GetClaimProofResponse {
             proof: encode_field(&proof.bundle),
             destination: Some(proof.bundle.destination.0),
@@ -100,16 +118,19 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::ClaimRequest,
+        scope: &Scope,
     ) -> CallResult<proto::ClaimResponse> {
-        self.run_claim(self.admit_claim(client, request)?).await
+        self.run_claim(self.admit_claim(client, request, scope)?).await
     }
 
     pub fn admit_claim(
         &self,
         client: ClientId,
         request: proto::ClaimRequest,
+        scope: &Scope,
     ) -> Result<AdmittedClaim, ApiError> {
         let bundle = parse_bundle(&request)?;
+        check_submission(scope, &[bundle.source.chain, bundle.destination])?;
         let extra_bytes = request.proof.len().saturating_sub(SMALL_PROOF_BYTES);
         let item_count = bundle.exits.len().max(extra_bytes / PROOF_BYTES_PER_ITEM);
         let permit =
@@ -206,10 +227,11 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::ClaimBatchRequest,
+        scope: &Scope,
     ) -> CallResult<proto::ClaimBatchResponse> {
         check_length("claims", request.claims.len(), MAX_REQUEST_CLAIMS)?;
         let claims = request.claims.into_iter().map(|claim| async move {
-            self.claim(client, claim).await.unwrap_or_else(build_claim_failure)
+            self.claim(client, claim, scope).await.unwrap_or_else(build_claim_failure)
         });
         Ok(proto::ClaimBatchResponse { claims: futures::future::join_all(claims).await })
     }

@@ -6,6 +6,7 @@ use buttonwood_messages::chain::{ClientId, MAX_BATCH_OUTPUTS};
 use buttonwood_messages::packed::estimate_item_count;
 use buttonwood_messages::signed_answers::{ConfirmOperation, ConfirmedOutcome};
 
+use crate::access::{Scope, check_submission};
 use crate::gateway::{CallResult, Gateway};
 
 impl Gateway {
@@ -13,10 +14,12 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::ConfirmOperationRequest,
+        scope: &Scope,
     ) -> CallResult<proto::ConfirmOperationResponse> {
         let outcome = async {
             let (chain, item_count) =
                 (parse_chain("chain", request.chain)?, estimate_item_count(&request.encoded));
+            check_submission(scope, &[chain])?;
             check_length("outputs", item_count, MAX_BATCH_OUTPUTS)?;
             let nonce = parse_text("answer_nonce", &request.answer_nonce)?;
             // It waits for an epoch, so it must not hold a slot in the client's window of reads.

@@ -25,7 +25,7 @@ use crate::deadlines::{compute_queue_deadline, parse_rpc_time};
 use crate::response_body::{ChunkedBody, ResponseBody};
 use crate::{ApiServer, explorer, unary};
 
-const SUBMIT_STREAM_PATHS: [&str; 2] =
+pub(crate) const SUBMIT_STREAM_PATHS: [&str; 2] =
     ["/buttonwood.v1.Buttonwood/SubmitStream", "/buttonwood.v1.Buttonwood/SubmitPacked"];
 const SUBSCRIPTION_METHODS: [&str; 2] = ["/SubscribeExits", "/SubscribeCredits"];
 const OTHER_STREAM_METHODS: [&str; 3] = ["/WaitForCredits", "/SubmitStream", "/SubmitPacked"];

@@ -6,26 +6,30 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use h2::server::{Builder, Connection, SendResponse};
 use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::CONTENT_LENGTH;
-use hyper::{Request, Response};
+use hyper::{Method, Request, Response};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::corked_socket::CorkedSocket;
+use crate::http::SUBMIT_STREAM_PATHS;
 use crate::response_body::ResponseBody;
+use crate::unread_requests::UnreadRequests;
 
 /// The most calls in flight on one connection.
 const MAX_CONNECTION_STREAMS: u32 = 8_192;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const MAX_HEADER_LIST_BYTES: u32 = 16 << 10;
 /// Longer than a load balancer's, so that no request crosses this server's close.
 pub(crate) const MAX_CONNECTION_IDLE: Duration = Duration::from_secs(300);
@@ -116,7 +120,7 @@ pub(crate) async fn serve_http2<F: Future<Output = Response<ResponseBody>> + Sen
     let mut pings = connection.ping_pong().expect("it is taken once");
     let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
     checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut inactivity = Inactivity::default();
+    let (mut inactivity, unread_totals) = (Inactivity::default(), Arc::default());
     // It polls `shutdown`, whose state all connections share, only after a wake-up of its own.
     let mut shutdown = FuturesUnordered::from_iter([shutdown]);
     poll_fn(|context| {
@@ -124,11 +128,17 @@ pub(crate) async fn serve_http2<F: Future<Output = Response<ResponseBody>> + Sen
             connection.graceful_shutdown();
         }
         while let Poll::Ready(accepted) = connection.poll_accept(context) {
-            let Some(Ok((request, responder))) = accepted else { return Poll::Ready(()) };
+            let Some(Ok((mut request, responder))) = accepted else { return Poll::Ready(()) };
             let declared_length = request.headers().get(CONTENT_LENGTH);
             let declared_length = declared_length.and_then(|it| it.to_str().ok()?.parse().ok());
+            let is_head = request.method() == Method::HEAD;
+            let unread = SUBMIT_STREAM_PATHS.contains(&request.uri().path()).then(|| {
+                let flow_control = request.body_mut().flow_control().clone();
+                Box::new(UnreadRequests { flow_control, totals: Arc::clone(&unread_totals) })
+            });
             let request = request.map(|stream| RequestBody { stream, declared_length });
-            tokio::spawn(answer_request(Box::pin(handle_request(request)), responder));
+            let call = Box::pin(handle_request(request));
+            tokio::spawn(answer_request(call, responder, is_head, unread));
             inactivity.idle_time = Duration::ZERO;
         }
         while checks.poll_tick(context).is_ready() {
@@ -150,6 +160,8 @@ pub(crate) async fn serve_http2<F: Future<Output = Response<ResponseBody>> + Sen
 async fn answer_request(
     mut call: impl Future<Output = Response<ResponseBody>> + Unpin,
     mut responder: SendResponse<Bytes>,
+    is_head: bool,
+    unread: Option<Box<UnreadRequests>>,
 ) {
     let response = poll_fn(|context| match Pin::new(&mut call).poll(context) {
         Poll::Ready(response) => Poll::Ready(Some(response)),
@@ -160,7 +172,7 @@ async fn answer_request(
     if let Some(length) = body.size_hint().exact().filter(|length| *length > 0) {
         head.headers.insert(CONTENT_LENGTH, length.into());
     }
-    let is_empty = body.is_end_stream();
+    let is_empty = is_head || body.is_end_stream();
     let Ok(mut stream) = responder.send_response(Response::from_parts(head, ()), is_empty) else {
         return;
     };
@@ -170,7 +182,7 @@ async fn answer_request(
             data.is_none_or(|data| stream.send_data(data, trailers.is_none()).is_ok())
                 && trailers.is_none_or(|trailers| stream.send_trailers(trailers).is_ok())
         }
-        body => send_chunks(body, &mut stream).await.is_ok(),
+        body => send_chunks(body, &mut stream, unread.as_deref()).await.is_ok(),
     };
     if !is_sent {
         stream.send_reset(Reason::INTERNAL_ERROR);
@@ -178,7 +190,11 @@ async fn answer_request(
 }
 
 /// Takes a chunk from `body` only while the client has room for the previous one.
-async fn send_chunks(body: ResponseBody, stream: &mut SendStream<Bytes>) -> io::Result<()> {
+async fn send_chunks(
+    body: ResponseBody,
+    stream: &mut SendStream<Bytes>,
+    unread: Option<&UnreadRequests>,
+) -> io::Result<()> {
     let mut body = pin!(body);
     loop {
         let frame = poll_fn(|context| match stream.poll_reset(context) {
@@ -196,14 +212,35 @@ async fn send_chunks(body: ResponseBody, stream: &mut SendStream<Bytes>) -> io::
         // Capacity that is reserved without a chunk would be lost to the connection's other streams.
         if !data.is_empty() {
             stream.reserve_capacity(1);
-            while stream.capacity() == 0 {
-                let capacity = poll_fn(|context| stream.poll_capacity(context)).await;
-                capacity.ok_or(io::ErrorKind::ConnectionReset)?.map_err(io::Error::other)?;
+            if stream.capacity() == 0 {
+                // Boxed, because it would otherwise enlarge every call's task.
+                Box::pin(wait_for_capacity(stream, unread)).await?;
             }
         }
         stream.send_data(data, is_last).map_err(io::Error::other)?;
         if is_last {
             return Ok(());
+        }
+    }
+}
+
+async fn wait_for_capacity(
+    stream: &mut SendStream<Bytes>,
+    unread: Option<&UnreadRequests>,
+) -> io::Result<()> {
+    let wait = async {
+        while stream.capacity() == 0 {
+            let capacity = poll_fn(|context| stream.poll_capacity(context)).await;
+            capacity.ok_or(io::ErrorKind::ConnectionReset)?.map_err(io::Error::other)?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = wait => result,
+        Some(()) = OptionFuture::from(unread.map(UnreadRequests::wait_for_excess)) => {
+            stream.send_reset(Reason::ENHANCE_YOUR_CALM);
+            Err(io::ErrorKind::ConnectionReset.into())
         }
     }
 }
@@ -247,6 +284,16 @@ mod tests {
     }
 
     const HOUR: Duration = Duration::from_secs(3_600);
+
+    #[tokio::test(start_paused = true)]
+    async fn response_to_head_has_a_length_and_no_body() {
+        let (socket, _, _calls) = start_server(Duration::ZERO, HOUR);
+        let request = Request::head("http://server/").body(()).unwrap();
+        let (response, _) = connect_client(socket).await.send_request(request, true).unwrap();
+        let response = response.await.unwrap();
+        assert_eq!(response.headers()[CONTENT_LENGTH], "6");
+        assert!(response.body().is_end_stream());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn long_call_outlasts_every_timeout_and_the_idle_connection_is_then_closed() {

@@ -15,6 +15,7 @@ mod corked_socket;
 mod cors;
 mod credit;
 mod credit_waits;
+mod credited_returns;
 mod deadlines;
 mod decoded_size;
 mod explorer;
@@ -55,6 +56,7 @@ mod tls;
 mod transfer_page;
 mod unary;
 mod unclaimed;
+mod unread_requests;
 mod wallet_records;
 mod wind_down;
 

@@ -68,7 +68,12 @@ impl Gateway {
             matches: matches.collect(),
             next_page_token: format_page_token(page.next),
             unanswered_chains: page.unanswered,
+            has_denied_chains: request.source.is_none() && self.has_denied_chains(scope),
         })
+    }
+
+    fn has_denied_chains(&self, scope: &Scope) -> bool {
+        !scope.has_all_chains(self.backend.get_registry().get_chain_count())
     }
 
     pub async fn get_payments(
@@ -201,6 +206,7 @@ impl Gateway {
             partially_searched_sources,
             next_page_token: format_page_token(page.next),
             unanswered_chains: page.unanswered,
+            has_denied_chains: self.has_denied_chains(scope),
         })
     }
 

@@ -91,6 +91,9 @@ impl Monitored for ApiServer {
             if *self.is_draining.borrow() {
                 return Err("stopping".to_owned());
             }
+            if !self.is_replica && self.gateway.access.is_file_unreadable() {
+                return Err("api_keys_file is unreadable".to_owned());
+            }
             let ready_until = *self.metrics.ready_until.lock();
             if self.is_replica || ready_until.is_some_and(|time| Instant::now() < time) {
                 return Ok(());

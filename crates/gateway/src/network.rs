@@ -16,6 +16,7 @@ use buttonwood_transport::RpcClient;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 
+use crate::access::Scope;
 use crate::gateway::{CallResult, Gateway};
 
 /// The archiver is at another site. A silent one delays a status by at most twice this.
@@ -30,6 +31,14 @@ const REPLICA_INTERVAL_PER_CHAIN: Duration = Duration::from_millis(1);
 const INFO_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A gateway that has just started would otherwise report no undelivered exit.
 const FIRST_SURVEY_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Removes the replicas' reports and the exits of chains outside `scope`.
+pub(crate) fn restrict_health(mut health: NetworkHealth, scope: &Scope) -> NetworkHealth {
+    health.replicas.retain(|chain, _| scope.contains(*chain));
+    let exits = &mut health.survey.undelivered_exits;
+    exits.retain(|exit| scope.contains(exit.source) || scope.contains(exit.destination));
+    health
+}
 
 impl Gateway {
     /// Callers share a fetch that started after they called, so no gateway shows an earlier state
@@ -87,10 +96,11 @@ impl Gateway {
         &self,
         _: ClientId,
         request: proto::GetNetworkStatusRequest,
+        key_scope: &Scope,
     ) -> CallResult<proto::GetNetworkStatusResponse> {
         let scope = request.replica_scope.as_known();
         let scope = scope.ok_or_else(|| refuse_field("replica_scope", "the value is unknown"))?;
-        Ok((&self.fetch_network_health(scope).await?).into())
+        Ok((&restrict_health(self.fetch_network_health(scope).await?, key_scope)).into())
     }
 
     pub async fn get_network_info(

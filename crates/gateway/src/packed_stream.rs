@@ -11,6 +11,7 @@ use buttonwood_messages::packed::{estimate_item_count, split_operations};
 use bytes::Bytes;
 use futures::Stream;
 
+use crate::access::Scope;
 use crate::claims::build_claim_failure;
 use crate::deadlines::Deadlines;
 use crate::gateway::{CallResult, Gateway};
@@ -71,7 +72,7 @@ impl Gateway {
         requests: S,
     ) -> impl Stream<Item = CallResult<proto::PackedResponse>> + use<S>
     where
-        S: Stream<Item = CallResult<proto::PackedRequest>> + Unpin,
+        S: Stream<Item = CallResult<(proto::PackedRequest, Scope)>> + Unpin,
     {
         answer_requests(requests, move |request, sender| self.start_packed(client, request, sender))
     }
@@ -80,14 +81,14 @@ impl Gateway {
     fn start_packed(
         self: &Arc<Self>,
         client: ClientId,
-        request: proto::PackedRequest,
+        (request, scope): (proto::PackedRequest, Scope),
         sender: &ResultSender<proto::PackedResponse>,
     ) -> Result<proto::PackedResponse, ApiError> {
         let (groups, mut results, first_claim_id) = group_operations(&request)?;
         // Claims finish transfers, so they get the client's share first.
         let claims = request.claim_proofs.into_iter().zip(first_claim_id..);
         let claims = claims.filter_map(|(proof, id)| {
-            let error = self.start_claim(client, (id, proof), sender).err()?;
+            let error = self.start_claim(client, (id, proof), &scope, sender).err()?;
             Some(proto::PackedClaimResponse {
                 id,
                 response: build_claim_failure(error.into()).into(),
@@ -96,7 +97,7 @@ impl Gateway {
         let claims = claims.collect();
         let deadline = Deadlines::new(request.timeout_ms, None).timeout;
         let build_target = |ids| ResultTarget::Packed { ids, sender: sender.clone() };
-        let refusals = self.submit_groups((client, 0), groups, deadline, build_target);
+        let refusals = self.submit_groups((client, 0), groups, deadline, &scope, build_target);
         results.extend(refusals.into_iter().map(|(ids, error)| build_packed_failure(ids, error)));
         Ok(proto::PackedResponse { results, claims })
     }
@@ -106,10 +107,11 @@ impl Gateway {
         self: &Arc<Self>,
         client: ClientId,
         (id, proof): (u64, Bytes),
+        scope: &Scope,
         sender: &ResultSender<proto::PackedResponse>,
     ) -> Result<(), ApiError> {
-        let claim = self
-            .admit_claim(client, proto::ClaimRequest { proof, chain: None, encoded_only: true })?;
+        let request = proto::ClaimRequest { proof, chain: None, encoded_only: true };
+        let claim = self.admit_claim(client, request, scope)?;
         let (gateway, sender, permit) = (self.clone(), sender.clone(), claim.permit.clone());
         tokio::spawn(async move {
             let response =

@@ -163,8 +163,8 @@ macro_rules! forward_streams {
             let (access, credential) = (self.0.access.clone(), client.credential);
             let requests = requests.map(move |request| {
                 let request = request.map_err(|error| convert_connect_error(&error))?.to_owned_message();
-                access.authorize_request(credential, &request)?;
-                Ok(request)
+                let scope = access.authorize_request(credential, &request)?.scope;
+                Ok((request, scope))
             });
             self.build_stream_response(grant, self.0.clone().$method(client.id, requests))
         }
@@ -174,17 +174,17 @@ macro_rules! forward_streams {
 #[allow(refining_impl_trait, reason = "the handlers return concrete messages")]
 impl proto::Buttonwood for ApiService {
     forward_unary_calls! {
-        withdraw(WithdrawRequest) -> SubmitResponse = submit_readable(deadlines), measure_withdrawal;
-        transfer(TransferRequest) -> SubmitResponse = submit_readable(deadlines);
-        create_token(CreateTokenRequest) -> SubmitResponse = submit_readable(deadlines);
-        mint_token(MintTokenRequest) -> SubmitResponse = submit_readable(deadlines);
-        submit(Operation) -> SubmitResponse = submit(deadlines), measure_operation;
+        withdraw(WithdrawRequest) -> SubmitResponse = submit_readable(deadlines)[scope], measure_withdrawal;
+        transfer(TransferRequest) -> SubmitResponse = submit_readable(deadlines)[scope];
+        create_token(CreateTokenRequest) -> SubmitResponse = submit_readable(deadlines)[scope];
+        mint_token(MintTokenRequest) -> SubmitResponse = submit_readable(deadlines)[scope];
+        submit(Operation) -> SubmitResponse = submit(deadlines)[scope], measure_operation;
         submit_batch(SubmitBatchRequest) -> SubmitBatchResponse
-            = submit_batch(deadlines), measure_operations;
-        confirm_operation(ConfirmOperationRequest) -> ConfirmOperationResponse = confirm_operation;
+            = submit_batch(deadlines)[scope], measure_operations;
+        confirm_operation(ConfirmOperationRequest) -> ConfirmOperationResponse = confirm_operation[scope];
         get_claim_proof(GetClaimProofRequest) -> GetClaimProofResponse = get_claim_proof[scope];
-        claim(ClaimRequest) -> ClaimResponse = claim;
-        claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch, measure_claims;
+        claim(ClaimRequest) -> ClaimResponse = claim[scope];
+        claim_batch(ClaimBatchRequest) -> ClaimBatchResponse = claim_batch[scope], measure_claims;
         is_claimed(IsClaimedRequest) -> IsClaimedResponse = poll_claim(deadlines);
         get_transfer_status(GetTransferStatusRequest) -> GetTransferStatusResponse
             = get_transfer_status;
@@ -199,7 +199,7 @@ impl proto::Buttonwood for ApiService {
         list_balances(ListBalancesRequest) -> ListBalancesResponse = list_balances;
         get_records(GetRecordsRequest) -> GetRecordsResponse = get_records;
         get_wallet_states(GetWalletStatesRequest) -> GetWalletStatesResponse = get_wallet_states;
-        refund(RefundRequest) -> RefundResponse = refund;
+        refund(RefundRequest) -> RefundResponse = refund[scope];
         find_last_exits(FindLastExitsRequest) -> FindLastExitsResponse = find_last_exits;
         list_gaps(ListGapsRequest) -> ListGapsResponse = list_gaps;
         list_chain_balances(ListChainBalancesRequest) -> ListChainBalancesResponse
@@ -220,7 +220,7 @@ impl proto::Buttonwood for ApiService {
         list_certificates(ListCertificatesRequest) -> ListCertificatesResponse = list_certificates;
         get_balance_tree(GetBalanceTreeRequest) -> GetBalanceTreeResponse = get_balance_tree;
         get_claim_policy(GetClaimPolicyRequest) -> ClaimPolicyResponse = get_claim_policy;
-        set_claim_policy(SetClaimPolicyRequest) -> ClaimPolicyResponse = set_claim_policy;
+        set_claim_policy(SetClaimPolicyRequest) -> ClaimPolicyResponse = set_claim_policy[scope];
         get_chain_rules(GetChainRulesRequest) -> GetChainRulesResponse = get_chain_rules;
         get_incoming_exits(GetIncomingExitsRequest) -> GetIncomingExitsResponse
             = get_incoming_exits;
@@ -232,7 +232,7 @@ impl proto::Buttonwood for ApiService {
             = get_tls_certificate;
         get_network_info(GetNetworkInfoRequest) -> GetNetworkInfoResponse = get_network_info;
         get_network_status(GetNetworkStatusRequest) -> GetNetworkStatusResponse
-            = get_network_status;
+            = get_network_status[scope];
         get_replica_status(GetReplicaStatusRequest) -> GetReplicaStatusResponse
             = get_replica_status;
     }

@@ -56,7 +56,18 @@ impl Gateway {
             let reads = exits.iter().map(|exit| (exit.destination, read_output(*exit))).collect();
             *outputs = self.join_destination_reads(client, exits.len(), reads).await?;
         }
-        describe_status(&status, version, Detail::Readable)
+        let mut response = describe_status(&status, version, Detail::Readable)?;
+        if let TransferStatus::Certified { receipt, outputs } = &status {
+            let exits = receipt.get_exits().iter().enumerate();
+            let exits = exits.filter(|(index, _)| {
+                matches!(&outputs[*index], OutputStatus::ExitCertified(wait) if wait.is_outcome_unknown())
+            });
+            let height = receipt.certificate.header.height;
+            for index in self.find_credited_returns(client, Vec::from_iter(exits), height).await {
+                response.outputs[index].has_credited_return = true;
+            }
+        }
+        Ok(response)
     }
 
     /// A certified status has no outputs yet.

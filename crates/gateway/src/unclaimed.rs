@@ -300,7 +300,14 @@ impl Listing<'_> {
             return Err(refuse_reply(source));
         }
         let mut waits = match unserved_wait {
-            Some(wait) => vec![wait; count],
+            Some(wait) => {
+                let (mut waits, height) = (vec![wait; count], certified[0].height);
+                let exits = exits.iter().enumerate().collect();
+                for index in self.gateway.find_credited_returns(self.client, exits, height).await {
+                    waits[index] = ClaimWait::Returned;
+                }
+                waits
+            }
             None => {
                 let holds =
                     certified.iter().zip(self.read_holds((destination, source), &exits).await?);

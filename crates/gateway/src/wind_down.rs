@@ -15,6 +15,7 @@ use buttonwood_messages::wind_down::{
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{Exit, Position, RefundProof, ReturnReceipt};
 
+use crate::access::{Scope, check_submission};
 use crate::claims::PROOF_BYTES_PER_ITEM;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 
@@ -23,12 +24,14 @@ impl Gateway {
         &self,
         client: ClientId,
         request: proto::RefundRequest,
+        scope: &Scope,
     ) -> CallResult<proto::RefundResponse> {
         check_length("proof", request.proof.len(), MAX_REFUND_PROOF_BYTES)?;
         let proof: Box<RefundProof> = decode_field("proof", &request.proof)?;
         check_length("proof.exits", proof.bundle.exits.len(), MAX_BUNDLE_EXITS)?;
         let item_count = proof.bundle.exits.len().max(request.proof.len() / PROOF_BYTES_PER_ITEM);
         let source = proof.bundle.source.chain;
+        check_submission(scope, &[source])?;
         self.call_chain(client, source, item_count, SubmitRefund { proof }).await?;
         Ok(proto::RefundResponse {})
     }

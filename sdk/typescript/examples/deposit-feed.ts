@@ -19,7 +19,7 @@ import { ButtonwoodError, Client, type Deposit, normalizeAddress } from "@button
 import { createNetworkFetch } from "@buttonwood/sdk/node";
 
 const USAGE =
-  "usage: deposit-feed --url URL... --network ID --chain N --wallets-file FILE --journal-file FILE";
+  "usage: deposit-feed --url URL... --network ID --chain N --wallets-file FILE --journal-file FILE [--api-key-file FILE]";
 /** Every such epoch gets a line even without deposits, which bounds the replay after a restart. */
 const CURSOR_INTERVAL_EPOCHS = 1000n;
 const NEWLINE = 0x0a;
@@ -50,6 +50,7 @@ function readOptions() {
       chain: { type: "string" },
       "wallets-file": { type: "string" },
       "journal-file": { type: "string" },
+      "api-key-file": { type: "string" },
     },
   });
   const { url: urls, network, chain = "" } = values;
@@ -57,7 +58,8 @@ function readOptions() {
   if (!urls || !network || !/^\d+$/.test(chain) || !walletsFile || !journalFile) {
     throw new Error(USAGE);
   }
-  return { urls, network, chain: Number(chain), walletsFile, journalFile };
+  const apiKeyFile = values["api-key-file"] ?? process.env["BUTTONWOOD_API_KEY_FILE"];
+  return { urls, network, chain: Number(chain), walletsFile, journalFile, apiKeyFile };
 }
 
 /** Reads one address a line. */
@@ -170,10 +172,13 @@ function formatJson(value: object): string {
 }
 
 async function runFeed(): Promise<never> {
-  const { urls, network: networkId, chain, walletsFile, journalFile } = readOptions();
+  const { urls, network: networkId, chain, walletsFile, journalFile, apiKeyFile } = readOptions();
+  const apiKey = apiKeyFile
+    ? await readFile(apiKeyFile, "utf8")
+    : process.env["BUTTONWOOD_API_KEY"];
   const wallets = await readWallets(walletsFile);
   const connectClient = () =>
-    Client.connect({ urls, networkId, fetch: createNetworkFetch(networkId) });
+    Client.connect({ urls, networkId, apiKey, fetch: createNetworkFetch(networkId) });
   const client = await connectClient();
   const { registry } = client;
   const network = registry.networkId;

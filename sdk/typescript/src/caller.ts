@@ -21,13 +21,7 @@ const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /** A server waits 16 s for a chain. */
 export const ATTEMPT_TIMEOUT_MS = 21_000;
 /** Retriable for an operation, which can still execute elsewhere or later, but not worth a wait. */
-const UNSERVED_CHAIN_CODES = [
-  "UNKNOWN_CHAIN",
-  "WRONG_CHAIN",
-  "NOT_FOUND",
-  "UNAUTHENTICATED",
-  "ACCESS_DENIED",
-];
+const UNSERVED_CHAIN_CODES = ["UNKNOWN_CHAIN", "WRONG_CHAIN", "NOT_FOUND", "ACCESS_DENIED"];
 /** Every gateway would give these errors, unless one says that the overload is its own. */
 const CHAIN_STATE_CODES = ["NOT_CERTIFIED", "QUOTA_EXCEEDED", "OVERLOADED"];
 const NETWORK_HEADER = "buttonwood-network";
@@ -194,6 +188,8 @@ export class Caller {
     let mayLeaveSilentServer = true;
     // Only once, because if the next gateway refuses too, all are probably overloaded.
     let mayIgnoreHint = this.#servers.length > 1;
+    // Another gateway may have newer API keys.
+    const unauthenticatedIndexes = new Set<number>();
     for (let retryCount = 0; ; retryCount++) {
       signal?.throwIfAborted();
       const serverIndex = this.#serverIndex;
@@ -228,7 +224,9 @@ export class Caller {
         mayLeaveSilentServer = true;
       }
       signal?.throwIfAborted();
-      if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
+      if (error.code === "UNAUTHENTICATED") {
+        if (unauthenticatedIndexes.add(serverIndex).size === this.#servers.length) throw error;
+      } else if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
       const isServerSpecific = error.serverOverloaded || !CHAIN_STATE_CODES.includes(error.code);
       if (this.#serverIndex === serverIndex && isServerSpecific) this.#serverIndex = nextIndex;
       if (isLongPoll && error.code === "NOT_CERTIFIED") retryCount = 0;

@@ -69,3 +69,20 @@ test("only a gateway's own overload moves a call to the next URL", async () => {
     assert.ok(succeededAtMs - (failures[1]?.[1] ?? Infinity) >= 198);
   }
 });
+
+test("a call tries each URL once before it fails with UNAUTHENTICATED", async () => {
+  const urls = [1, 2, 3].map((port) => `http://127.0.0.1:${port}`);
+  const caller = new Caller({ urls, fetch: () => Promise.reject(new Error("no request")) });
+  let attemptCount = 0;
+  const callRefused = (refusalCount: number) => {
+    attemptCount = 0;
+    return caller.call(() =>
+      ++attemptCount <= refusalCount
+        ? Promise.reject(new ButtonwoodError("UNAUTHENTICATED", "injected"))
+        : Promise.resolve(attemptCount),
+    );
+  };
+  assert.equal(await callRefused(2), 3);
+  await assert.rejects(callRefused(Infinity), { code: "UNAUTHENTICATED" });
+  assert.equal(attemptCount, 3);
+});

@@ -2,6 +2,7 @@
 
 mod file;
 mod overwrite;
+mod terminal;
 mod text;
 
 use std::io::{self, Write};
@@ -12,6 +13,7 @@ use serde_json::{Value, json};
 
 pub use self::file::{OutputFile, escape_cell, write_file};
 pub use self::overwrite::{ProtectedKind, check_overwrite};
+use self::terminal::{format_json, sanitize_lines, sanitize_notice};
 pub use self::text::{render_lines, render_pairs};
 use crate::failure::{Failure, FailureClass, IoContext};
 
@@ -29,10 +31,8 @@ impl Printer {
 
     /// Prints `text`, or `json` in JSON mode.
     pub fn print_line(self, text: &str, json: &Value) -> Result<(), Failure> {
-        let mut output = io::stdout().lock();
-        let result =
-            if self.is_json { writeln!(output, "{json}") } else { writeln!(output, "{text}") };
-        Self::check_write(result)
+        let line = if self.is_json { format_json(json) } else { sanitize_lines(text) };
+        Self::check_write(writeln!(io::stdout(), "{line}"))
     }
 
     /// Converts the `result` of a write to standard output.
@@ -66,7 +66,7 @@ impl Printer {
 
 /// Prints to standard error, which may be closed.
 pub fn print_notice(text: &str) {
-    writeln!(io::stderr(), "{text}").ok();
+    writeln!(io::stderr(), "{}", sanitize_notice(text)).ok();
 }
 
 /// Runs `work`, and prints the line that `describe` returns at its start and then at an interval.

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use buttonwood_audit::{EXPORT_MAGIC, RETIREMENT_MAGIC};
+use buttonwood_client::api_keys::{ApiKey, parse_api_keys};
 use buttonwood_client::signing::{PREPARED_PREFIX, WALLET_FILE_PREFIX};
 use buttonwood_deployment::{BACKUP_MAGIC, NetworkBackup, read_key_file};
 
@@ -19,6 +20,7 @@ const PEM_KEY_MARKER: &str = "PRIVATE KEY-----";
 #[derive(Clone, Copy, PartialEq)]
 pub enum ProtectedKind {
     Key,
+    ApiKeysFile,
     WalletFile,
     PreparedMessage,
     Export,
@@ -51,7 +53,13 @@ fn identify_file(path: &Path) -> Result<Option<ProtectedKind>, Failure> {
         }
         _ => {}
     }
+    if parse_api_keys(&text).iter().any(Result::is_ok) {
+        return Ok(Some(ProtectedKind::ApiKeysFile));
+    }
+    // Also the saved report of `add-api-key`.
+    let mut words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     let is_key = text.contains(ENCRYPTED_PREFIX)
+        || words.any(|word| word.starts_with("bwk_") && word.parse::<ApiKey>().is_ok())
         || text.contains(PEM_KEY_MARKER)
         || (prefix.len() < PREFIX_BYTES && read_key_file(path).is_ok());
     Ok(is_key.then_some(ProtectedKind::Key))
@@ -65,6 +73,7 @@ pub fn check_overwrite(
     let name = match identify_file(path)?.filter(|kind| Some(*kind) != replaceable_kind) {
         None => return Ok(()),
         Some(ProtectedKind::Key) => "a secret key",
+        Some(ProtectedKind::ApiKeysFile) => "a gateway's list of API keys",
         Some(ProtectedKind::WalletFile) => "a wallet file",
         Some(ProtectedKind::PreparedMessage) => "a prepared message",
         Some(ProtectedKind::Export) => "an export",

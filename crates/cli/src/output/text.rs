@@ -2,6 +2,8 @@
 
 use serde_json::{Map, Value};
 
+use super::terminal::sanitize_line;
+
 /// A list whose table would be wider than this is printed as one block for each item.
 const MAX_TABLE_WIDTH: usize = 140;
 
@@ -15,7 +17,7 @@ pub fn render_pairs(object: &Value) -> String {
 fn render_scalar(value: &Value) -> String {
     match value {
         // A message may come from a server, which must not control the terminal.
-        Value::String(text) => text.replace(char::is_control, " "),
+        Value::String(text) => sanitize_line(text),
         Value::Null => "-".to_owned(),
         value => value.to_string(),
     }

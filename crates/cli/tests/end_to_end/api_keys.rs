@@ -1,6 +1,8 @@
 //! A gateway with an `api_keys_file` serves a chain's data only to that chain's keys and to auditors'.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -9,9 +11,9 @@ use buttonwood_gateway::GatewaySettings;
 use buttonwood_protocol::{ChainId, ClaimMode, GroupId, Height, NodeId, TransferKind, encode};
 use serde_json::{Value, json};
 
-use crate::curl::{Response, run_curl};
+use crate::curl::{Response, is_ready, run_curl};
 use crate::formats::interface_schema::describe_api;
-use crate::harness::{Network, Outcome, run, wait_until, withdraw_unchecked};
+use crate::harness::{Network, Outcome, TIMEOUT, run, wait_until, withdraw_unchecked};
 use crate::public_port::restart_with_settings;
 
 const KEYS_FILE: &str = "api-keys.txt";
@@ -19,7 +21,7 @@ const STREAM_TYPE: &str = "content-type: application/connect+json";
 
 /// Restarts the gateway with the keys `source` of chain 0, `destination` of chain 1, `outsider` of
 /// chain 9, and `auditor`. Each is in the file with its name.
-fn require_keys(network: &Network) {
+pub fn require_keys(network: &Network) {
     let directory = network.directory.path();
     for (name, scope) in [
         ("source", "--chains 0"),
@@ -37,7 +39,7 @@ fn require_keys(network: &Network) {
     restart_with_settings(network, NodeId::Gateway(0), settings);
 }
 
-fn read_key(network: &Network, name: &str) -> String {
+pub fn read_key(network: &Network, name: &str) -> String {
     fs::read_to_string(network.directory.path().join(name)).unwrap()
 }
 
@@ -47,16 +49,20 @@ fn fetch_path(network: &Network, key: &str, path: &str, options: &[&str]) -> Res
     run_curl(&url, &[&["--header", &header], options].concat()).unwrap()
 }
 
-fn call_api(network: &Network, name: &str, method: &str, request: &Value) -> Response {
+pub fn call_api(network: &Network, name: &str, method: &str, request: &Value) -> Response {
     let path = format!("buttonwood.v1.Buttonwood/{method}");
     fetch_path(network, &read_key(network, name), &path, &["--json", &request.to_string()])
 }
 
-/// Returns the whole response of a stream that is refused.
-fn open_stream(network: &Network, key: &str, method: &str, request: &Value) -> String {
-    let (message, file) = (request.to_string(), network.directory.path().join("envelope"));
-    let prefix = [&[0][..], &(message.len() as u32).to_be_bytes()].concat();
-    fs::write(&file, [&prefix, message.as_bytes()].concat()).unwrap();
+fn encode_envelope(request: &Value) -> Vec<u8> {
+    let message = request.to_string();
+    [&[0][..], &(message.len() as u32).to_be_bytes(), message.as_bytes()].concat()
+}
+
+/// Returns the whole response of a stream that ends by itself.
+pub fn open_stream(network: &Network, key: &str, method: &str, request: &Value) -> String {
+    let file = network.directory.path().join("envelope");
+    fs::write(&file, encode_envelope(request)).unwrap();
     let (output, url) = (file.with_extension("out"), network.get_url());
     let mut curl = std::process::Command::new("curl");
     curl.args([
@@ -166,9 +172,11 @@ async fn every_method_refuses_an_unknown_key_and_shows_an_outsider_no_transfer()
             json!({ "wallet": network.bob.get_address().to_string(), "includeIncoming": true }),
         ),
     ] {
-        let are_empty = ["source", "auditor", "outsider"]
-            .map(|name| call_api(&network, name, method, &request).body == "{}");
+        let are_empty = ["source", "auditor", "outsider"].map(|name| {
+            call_api(&network, name, method, &request).body == r#"{"hasDeniedChains":true}"#
+        });
         assert_eq!(are_empty, [false, false, true], "{method}");
+        assert_ne!(call_api(&network, "auditor", method, &request).body, "{}", "{method}");
     }
 }
 
@@ -262,4 +270,134 @@ async fn a_replica_without_a_keys_file_answers_only_while_no_gateway_has_one() {
     network.cluster.start_node(gateways[0]).unwrap();
     restart_with_settings(&network, gateways[1], GatewaySettings::default());
     wait_for_replica_errors(&network, None);
+}
+
+/// Sends the source's key and `body` over HTTP/1.1. Without a body, the request stays open.
+fn start_call(network: &Network, method: &str, content_type: &str, body: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(network.get_url().trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let length = match body.len() {
+        0 => "transfer-encoding: chunked".to_owned(),
+        length => format!("content-length: {length}"),
+    };
+    let head = format!(
+        "POST /buttonwood.v1.Buttonwood/{method} HTTP/1.1\r\nhost: gateway\r\n{content_type}\r\n\
+         {length}\r\nauthorization: Bearer {}\r\n\r\n",
+        read_key(network, "source")
+    );
+    socket.write_all(&[head.as_bytes(), body].concat()).unwrap();
+    socket
+}
+
+/// Returns the response up to and including `expected`.
+fn read_until(socket: &mut TcpStream, expected: &str) -> String {
+    let (mut bytes, mut byte) = (Vec::new(), [0]);
+    while !bytes.ends_with(expected.as_bytes()) {
+        let result = socket.read_exact(&mut byte);
+        assert!(result.is_ok(), "no {expected:?} in {}", String::from_utf8_lossy(&bytes));
+        bytes.extend(byte);
+    }
+    String::from_utf8_lossy(&bytes).into_owned()
+}
+
+#[tokio::test]
+async fn revoking_a_key_ends_every_stream_and_wait() {
+    let network = Network::start().await;
+    let mut relayers = network.cluster.get_deployment().list_nodes();
+    relayers.retain(|node| matches!(node, NodeId::Relayer(_)));
+    network.cluster.kill_nodes(&relayers).unwrap();
+    let outputs = vec![network.build_output(7, ClaimMode::Automatic)];
+    let receipt = withdraw_unchecked(&network.client, &network.alice, ChainId(0), outputs).await;
+    require_keys(&network);
+    let exit = receipt.get_exits()[0];
+    let (sender, id) = (exit.payment.sender.to_string(), exit.payment.transfer_id.to_string());
+    let transfers = json!([{ "source": 0, "sender": sender, "transferId": id }]);
+    let request = json!({ "transfers": transfers, "timeoutMs": 60_000 }).to_string();
+    let json_type = "content-type: application/json";
+    let mut wait = start_call(&network, "WaitForSettlement", json_type, request.as_bytes());
+
+    let schema = describe_api();
+    let methods = schema.iter().filter_map(|line| {
+        let line = line.strip_prefix("api rpc buttonwood.v1.Buttonwood.")?;
+        Some(line.split_once('(').filter(|(_, signature)| signature.contains("stream "))?.0)
+    });
+    let streams = Vec::from_iter(methods.map(|method| {
+        let body = match method {
+            "SubmitStream" | "SubmitPacked" => Vec::new(),
+            "WaitForCredits" => encode_envelope(
+                &json!({ "exits": [STANDARD.encode(encode(&exit))], "timeoutMs": 60_000 }),
+            ),
+            _ => encode_envelope(&json!({ "chain": 0, "fromHeight": 1 })),
+        };
+        let mut socket = start_call(&network, method, STREAM_TYPE, &body);
+        let head = read_until(&mut socket, "\r\n\r\n");
+        assert!(head.contains("x-accel-buffering: no"), "{method}: {head}");
+        socket
+    }));
+    assert_eq!(streams.len(), 5);
+
+    let path = network.directory.path().join(KEYS_FILE);
+    let text = fs::read_to_string(&path).unwrap();
+    let lines = Vec::from_iter(text.lines().filter(|line| !line.ends_with(" source")));
+    fs::write(path.with_extension("new"), lines.join("\n")).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+    for mut socket in streams {
+        read_until(&mut socket, "UNAUTHENTICATED");
+    }
+    let claim = format!("claim --source 0 --position {} --api-key-file auditor", exit.position);
+    network.run(&claim).expect_json();
+    assert_eq!(read_until(&mut wait, "\r\n"), "HTTP/1.1 401 Unauthorized\r\n");
+}
+
+#[tokio::test]
+async fn a_client_leaves_a_gateway_whose_keys_file_is_unreadable_or_lacks_its_key() {
+    let network = Network::start_with_spec(|spec| spec.gateway_count = 2).await;
+    require_keys(&network);
+    let directory = network.directory.path();
+    fs::copy(directory.join(KEYS_FILE), directory.join("copy")).unwrap();
+    let settings =
+        GatewaySettings { api_keys_file: Some("../../copy".into()), ..Default::default() };
+    restart_with_settings(&network, NodeId::Gateway(1), settings);
+    let urls = network.cluster.get_deployment().list_gateway_urls().join(",");
+    let bob = network.bob.get_address();
+    let pay = format!(
+        "transfer --key alice.key --chain 0 --to {bob} --token 0:0 --amount 3base --json \
+         --api-key-file source --url {urls}"
+    );
+    let read_status = || call_api(&network, "source", "GetNetworkInfo", &json!({})).status;
+
+    fs::remove_file(directory.join(KEYS_FILE)).unwrap();
+    wait_until("the first gateway is unavailable", || read_status() == 503);
+    assert!(!is_ready(&network.cluster, NodeId::Gateway(0)));
+    run(directory, &pay).expect_json();
+    fs::write(directory.join(KEYS_FILE), "").unwrap();
+    wait_until("the first gateway has no key", || read_status() == 401);
+    run(directory, &pay).expect_json();
+    fs::write(directory.join("source"), format!("bwk_{}", "0".repeat(64))).unwrap();
+    run(directory, &pay).expect_error(4, "UNAUTHENTICATED", "API key");
+}
+
+#[tokio::test]
+async fn commands_work_within_a_chains_key_and_replace_no_key_file() {
+    let network = Network::start().await;
+    let create = "token create --key alice.key --chain 1 --index 7 --amount 1000base";
+    let id = network.run(create).expect_json()["transfer_id"].take();
+    require_keys(&network);
+    let run_as =
+        |name: &str, command: &str| network.run(&format!("{command} --api-key-file {name}"));
+    run_as("source", "policy set --key alice.key --chain 0 --accept 1:7").expect_json();
+    for (path, kind) in [("auditor", "a secret key"), (KEYS_FILE, "list of API keys")] {
+        let statement = format!("statement --chain 0 --output-file {path}");
+        run_as("source", &statement).expect_error(2, "DATA_EXISTS", kind);
+    }
+
+    let search = format!("find-transfer {}", id.as_str().unwrap());
+    run_as("source", &search).expect_error(3, "ACCESS_DENIED", "were not searched");
+    let wallet_search = format!("find-wallet {}", network.alice.get_address());
+    run_as("outsider", &wallet_search).expect_error(3, "ACCESS_DENIED", "were not searched");
+    for (name, expected) in [("destination", json!(true)), ("auditor", Value::Null)] {
+        let report = run_as(name, &search).expect_json();
+        assert_eq!(report["transfers"].as_array().unwrap().len(), 1);
+        assert_eq!(report["has_denied_chains"], expected);
+    }
 }

@@ -1,6 +1,7 @@
 //! Tests of the `buttonwood` binary, on clusters of real processes.
 
 mod api;
+mod api_key_scope;
 mod api_keys;
 mod auditor;
 mod chain_operator;

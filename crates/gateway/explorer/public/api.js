@@ -16,6 +16,12 @@ let closedChains = new Set();
 /** The same request would fail again. */
 export class FinalError extends Error {}
 
+/** The gateway has refused the API key, or its absence. */
+export class AccessError extends FinalError {}
+
+/** The API key is not for the request's chain. */
+export class ScopeError extends AccessError {}
+
 /**
  * @param {string} path
  * @param {Omit<RequestInit, "headers"> & { headers?: Record<string, string>, signal: AbortSignal }} options
@@ -36,10 +42,15 @@ async function fetchJson(path, options, timeoutMs) {
     throw new Error(`the gateway does not answer${detail}`, { cause });
   }
   if (response.ok) return body;
-  if ([401, 403].includes(response.status)) showKeyForm();
   const error = /** @type {ErrorBody | null} */ (body);
   const detail = error?.details?.[0]?.debug;
   const message = detail?.message ?? error?.message ?? `HTTP ${response.status}`;
+  if ([401, 403].includes(response.status)) {
+    showKeyForm();
+    if (response.status === 403) throw new ScopeError(message);
+    const hasKey = "authorization" in headers;
+    throw new AccessError(`the gateway ${hasKey ? "does not accept this" : "needs an"} API key`);
+  }
   throw detail?.retriable === false ? new FinalError(message) : new Error(message);
 }
 

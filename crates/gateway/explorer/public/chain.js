@@ -31,10 +31,10 @@ function renderState(chain) {
     createFigures([
       ["Certified height", formatCount(chain.height)],
       ["Settlement lag", formatDuration(chain.lagMs)],
-      ["Sent a second", formatRate(chain.exitsPerSecond)],
-      ["Received a second", formatRate(chain.claimsPerSecond)],
-      ["Sent in all", formatCount(chain.totalExits)],
-      ["Received in all", formatCount(chain.totalClaims)],
+      ["Exits a second", formatRate(chain.exitsPerSecond)],
+      ["Claims a second", formatRate(chain.claimsPerSecond)],
+      ["Exits in all", formatCount(chain.totalExits)],
+      ["Claims in all", formatCount(chain.totalClaims)],
     ]),
   ];
 }

@@ -138,12 +138,24 @@ export function createShortCode(identifier) {
   return createElement("code", { title: identifier }, text);
 }
 
+/** One character that has no glyph or imitates a space, or a space at either end. */
+const INVISIBLE_CHARACTER = /(^ | $|(?! )[\p{Default_Ignorable_Code_Point}\p{C}\p{Z}\u2800])/u;
+
 /**
- * Shows a sender's text as it is, and keeps its direction from reordering the text around it.
+ * Shows a sender's text with the code of each invisible character, and keeps it from reordering other text.
  * @param {{ reference?: string }} payment
  */
 export function createReference({ reference = "" }) {
-  return createElement("bdi", { class: "reference" }, reference);
+  const parts = reference.split(INVISIBLE_CHARACTER).map((part, index) => {
+    if (index % 2 === 0) return part;
+    const digits = (part.codePointAt(0) ?? 0).toString(16).toUpperCase().padStart(4, "0");
+    return createElement(
+      "bdi",
+      { class: "invisible", dir: "ltr", "data-code": `U+${digits}` },
+      part,
+    );
+  });
+  return createElement("bdi", { class: "reference" }, ...parts);
 }
 
 /** @param {number} chain */

@@ -2,7 +2,7 @@
 
 /** @import { Content } from "./dom.js" */
 /** @import { ChainError, Page } from "./types.js" */
-import { FinalError } from "./api.js";
+import { AccessError, FinalError } from "./api.js";
 import { createAlert, createElement, createNote, createWarning, patchChildren } from "./dom.js";
 import { formatError, formatTime } from "./format.js";
 
@@ -17,6 +17,13 @@ const MAX_SEARCH_INTERVAL_MS = 15_000;
 const SEARCH_INTERVAL_FACTOR = 1.25;
 const SEARCH_SCOPE_NOTE =
   "Chains that run other software are not searched. Ask their operators about transfers that were sent there.";
+const DENIED_CHAINS_NOTE =
+  "Only the chains of your API key were searched. The other chains may have more.";
+
+/** @param {AccessError} error */
+function createAccessAlert(error) {
+  return createAlert(`Access denied: ${error.message}. Enter a key at the top of the page.`);
+}
 
 function createProgress() {
   return createElement("p", { class: "muted", role: "status" }, "Loading…");
@@ -35,6 +42,10 @@ async function fillContainer(container, signal, load) {
       container.replaceChildren(...(await load()));
       return;
     } catch (error) {
+      if (error instanceof AccessError) {
+        patchChildren(container, [createAccessAlert(error)]);
+        return;
+      }
       const advice = error instanceof FinalError ? "" : " Trying again…";
       patchChildren(container, [createAlert(`Cannot load this: ${formatError(error)}.${advice}`)]);
       if (error instanceof FinalError) return;
@@ -109,20 +120,31 @@ function createPartialSearchNote(sources) {
  * @param {(items: Item[]) => Node[]} listing.render Gets the items of all pages so far.
  * @param {string} listing.emptyText
  * @param {string} [listing.emptyAdvice] Shown while there is no item, even in an incomplete search.
+ * @param {string} [listing.deniedText] Replaces both texts if the API key has limited the search.
  * @param {number} listing.pageSize One load reads pages until it has this many more items.
  * @param {boolean} [listing.waitsForItems] Whether it also searches again while it has none.
  * @param {boolean} [listing.searchesChains] Whether any chain may hold items, even one without the API.
  */
 export function createPagedView(
   signal,
-  { fetchPage, render, emptyText, emptyAdvice, pageSize, waitsForItems, searchesChains },
+  {
+    fetchPage,
+    render,
+    emptyText,
+    emptyAdvice,
+    deniedText,
+    pageSize,
+    waitsForItems,
+    searchesChains,
+  },
 ) {
-  /** @typedef {{ items: Item[], errors: Map<number, ChainError>, partialSources: Set<number>, pageToken: string }} Search */
+  /** @typedef {{ items: Item[], errors: Map<number, ChainError>, partialSources: Set<number>, hasDeniedChains: boolean, pageToken: string }} Search */
   /** @type {() => Search} */
   const startSearch = () => ({
     items: [],
     errors: new Map(),
     partialSources: new Set(),
+    hasDeniedChains: false,
     pageToken: "",
   });
   let shown = startSearch();
@@ -130,12 +152,14 @@ export function createPagedView(
   const footer = createElement("div", { tabindex: "-1" });
 
   function showItems() {
-    const { items, errors, partialSources, pageToken } = shown;
+    const { items, errors, partialSources, hasDeniedChains, pageToken } = shown;
     const isComplete = pageToken === "" && errors.size === 0 && partialSources.size === 0;
     const emptyNote = createNote(isComplete ? emptyText : "Nothing found so far.");
     if (emptyAdvice) emptyNote.append(` ${emptyAdvice}`);
+    if (hasDeniedChains && deniedText) emptyNote.replaceChildren(deniedText);
     patchChildren(content, [
       ...(items.length > 0 ? render(items) : [emptyNote]),
+      ...(hasDeniedChains ? [createWarning(DENIED_CHAINS_NOTE)] : []),
       ...(errors.size > 0 ? [createIncompleteWarning(errors)] : []),
       ...(partialSources.size > 0 ? [createPartialSearchNote(partialSources)] : []),
       ...(searchesChains ? [createNote(SEARCH_SCOPE_NOTE)] : []),
@@ -148,6 +172,7 @@ export function createPagedView(
       search.items.push(...page.items);
       for (const { chain, error } of page.unansweredChains ?? []) search.errors.set(chain, error);
       for (const source of page.partiallySearchedSources ?? []) search.partialSources.add(source);
+      search.hasDeniedChains ||= page.hasDeniedChains ?? false;
       search.pageToken = page.nextPageToken ?? "";
       if (search === shown) showItems();
       if (search.items.length >= itemCount || search.pageToken === "") return;
@@ -245,7 +270,10 @@ export function createLiveView(signal, update, subject = "The figures below") {
       updatedAtMs = Date.now();
       return intervalMs;
     } catch (error) {
-      markStale(formatError(error));
+      if (error instanceof AccessError) {
+        content.replaceChildren();
+        patchChildren(notice, [createAccessAlert(error)]);
+      } else markStale(formatError(error));
       return RETRY_INTERVAL_MS;
     } finally {
       clearTimeout(timer);

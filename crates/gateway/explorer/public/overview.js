@@ -55,7 +55,7 @@ function createBusiestSection(chains) {
     rows.length === 0
       ? createNote("No transfer between chains in the last 10 s.")
       : createTable(
-          { Chain: "text", "Sent/s": "number", "Received/s": "number", Lag: "number" },
+          { Chain: "text", "Exits/s": "number", "Claims/s": "number", Lag: "number" },
           rows,
         ),
   );
@@ -88,12 +88,15 @@ export function createOverviewPage(signal) {
           "Healthy chains",
           `${formatCount(chains.length - unhealthy.length)} of ${formatCount(chains.length)}`,
         ],
-        ["Settled a second", formatRate(summary.claimsPerSecond)],
-        ["Sent a second", formatRate(summary.exitsPerSecond)],
+        ["Claims a second", formatRate(summary.claimsPerSecond)],
+        ["Exits a second", formatRate(summary.exitsPerSecond)],
         ["Median lag", formatDuration(lags[Math.floor(lags.length / 2)] ?? 0)],
         ["Longest lag", formatDuration(lags.at(-1) ?? 0)],
-        ["Settled in all", formatCount(totalClaims)],
+        ["Claims in all", formatCount(totalClaims)],
       ]),
+      createNote(
+        "A settled transfer has one exit and one claim. A returned one has two of each, for its way there and back.",
+      ),
       createProblemSection(unhealthy),
       createElement(
         "div",

@@ -39,7 +39,7 @@ export function createThroughputChart() {
     viewBox: "0 0 101 101",
     preserveAspectRatio: "none",
     role: "img",
-    "aria-label": `Transfers a second during the last ${formatDuration(windowMs)}`,
+    "aria-label": `Exits and claims a second during the last ${formatDuration(windowMs)}`,
   });
   for (const series of /** @type {const} */ (["settled", "sent"])) {
     const segments = samples.map((sample, index) => {
@@ -60,8 +60,8 @@ export function createThroughputChart() {
   const legend = createElement(
     "span",
     {},
-    createElement("span", { class: "settled" }, "━ settled "),
-    createElement("span", { class: "sent" }, "╍ sent"),
+    createElement("span", { class: "settled" }, "━ claims "),
+    createElement("span", { class: "sent" }, "╍ exits"),
   );
   return [
     createAxis(`${formatRate(maximum)} a second`, legend),

@@ -1,7 +1,7 @@
 // Finds a transfer by its id, and shows where it is and what it waits for.
 
-/** @import { Exit, OutputStatus, Responses, TransferStatus } from "./types.js" */
-import { callApi, isChainClosed } from "./api.js";
+/** @import { Exit, OutputStatus, Payment, Responses, TransferStatus } from "./types.js" */
+import { callApi, isChainClosed, ScopeError } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -11,6 +11,7 @@ import {
   createSection,
   createTable,
   createTransferLink,
+  createWarning,
   createWalletLink,
   patchChildren,
 } from "./dom.js";
@@ -35,6 +36,9 @@ const FINAL_STAGES = ["STAGE_SETTLED", "STAGE_RETURNED"];
 const NOT_FOUND_ADVICE =
   "The id may be mistyped, or the transfer may still arrive, so do not pay again under another id. Check the sender's history. This page updates by itself.";
 
+const RECEIPT_ADVICE = "If one of your chains has received it, its recipient's history shows that.";
+const DENIED_SEARCH_TEXT = `This transfer may exist: it was not sent from a chain of your API key, and the others cannot be searched. Do not pay again under another id. ${RECEIPT_ADVICE}`;
+
 export const SELF_TRANSFER_NOTE =
   "A transfer from a wallet to itself on one chain changes no balance. A payout starts with a few of them, as markers that prevent paying it twice.";
 
@@ -48,11 +52,12 @@ const RETURNED_NOTE =
   "A returned output is never credited to its recipient. Its amount goes back to the sender, whose history shows when it has arrived.";
 
 /** With these, the destination may have credited the transfer although its stage does not say so. */
-const UNKNOWN_STAGE_WAITS = [
-  "WAITING_FOR_CLOSED_DESTINATION",
-  "WAITING_FOR_EXTERNAL_DESTINATION",
-  "WAITING_FOR_UNANSWERED_DESTINATION",
-];
+export const UNKNOWN_OUTCOMES = new Map([
+  ["WAITING_FOR_CLOSED_DESTINATION", "is closed, and may have credited it"],
+  ["WAITING_FOR_EXTERNAL_DESTINATION", "does not report credits here"],
+  ["WAITING_FOR_UNANSWERED_DESTINATION", "does not answer, and may have credited it"],
+]);
+export const RETURNED_WAIT = "WAITING_FOR_NOTHING_RETURNED";
 export const UNKNOWN_OUTCOME_ADVICE =
   "Ask the recipient or the destination's operator before you pay again.";
 
@@ -68,12 +73,6 @@ const WAITS = new Map([
   ["WAITING_FOR_SUBMISSION", "its sender to submit it"],
   ["WAITING_FOR_SOURCE_CERTIFICATION", "the source's epoch to be certified"],
   ["WAITING_FOR_AUTOMATIC_DELIVERY", "a relayer to deliver it, and the destination to accept it"],
-  ["WAITING_FOR_EXTERNAL_DESTINATION", "its destination, which does not report credits here"],
-  ["WAITING_FOR_CLOSED_DESTINATION", "its destination, which is closed and may have credited it"],
-  [
-    "WAITING_FOR_UNANSWERED_DESTINATION",
-    "an answer from its destination, which may have credited it",
-  ],
   ["WAITING_FOR_MANUAL_CLAIM", "a manual claim"],
   ["WAITING_FOR_MANUAL_CLAIM_OVER_QUOTA", "a manual claim, because its source was over its quota"],
   ["WAITING_FOR_POLICY_BLOCKED_SOURCE", "the destination to unblock its source"],
@@ -85,10 +84,57 @@ const WAITS = new Map([
   ["WAITING_FOR_DESTINATION_CERTIFICATION", "the destination's epoch to be certified"],
 ]);
 
-/** @param {string} waitingFor */
-export function describeWait(waitingFor) {
-  if (waitingFor === "WAITING_FOR_NOTHING_RETURNED") return "Returned to its sender";
+/** The latest that was read. The browser's clock may be wrong. */
+let checkpointTimeMs = 0;
+
+/** @param {Payment["terms"]} terms */
+function isPastDeadline(terms) {
+  return Number(terms?.deadlineMs) < checkpointTimeMs;
+}
+
+/**
+ * Call it before `describeWait` for `exits`.
+ * @param {Exit[]} exits
+ * @param {AbortSignal} signal
+ */
+export async function loadCheckpointTime(exits, signal) {
+  if (exits.every(({ terms }) => !terms?.deadlineMs || isPastDeadline(terms))) return;
+  const { checkpoint } = await callApi("GetNetworkInfo", { isRefresh: true }, signal);
+  checkpointTimeMs = Math.max(checkpointTimeMs, Number(checkpoint?.timeMs ?? 0));
+}
+
+/**
+ * @param {string} waitingFor
+ * @param {Payment["terms"]} [terms]
+ */
+export function describeWait(waitingFor, terms) {
+  if (waitingFor === RETURNED_WAIT) return "Returned to its sender";
+  const unknownOutcome = UNKNOWN_OUTCOMES.get(waitingFor);
+  if (unknownOutcome) return `Outcome unknown: its destination ${unknownOutcome}`;
+  if (isPastDeadline(terms) && waitingFor !== "WAITING_FOR_DESTINATION_CERTIFICATION") {
+    const action = /MANUAL_CLAIM/.test(waitingFor) ? "a manual claim" : "its delivery";
+    return `Past its deadline, and not returned yet: ${action} returns it`;
+  }
   return `Waits for ${WAITS.get(waitingFor) ?? waitingFor}`;
+}
+
+/**
+ * Gives an output the stage of a return that only its source could report, and the transfer the stage that follows.
+ * @param {TransferStatus} status
+ * @returns {TransferStatus}
+ */
+function applyCreditedReturns(status) {
+  if (!status.outputs?.some((output) => output.hasCreditedReturn)) return status;
+  const outputs = status.outputs.map((output) =>
+    output.hasCreditedReturn ? { stage: "STAGE_RETURNED" } : output,
+  );
+  /** @type {OutputStatus} */
+  const slowest = [...STAGES.keys()]
+    .filter((stage) => !FINAL_STAGES.includes(stage))
+    .flatMap((stage) => outputs.filter((output) => output.stage === stage))[0] ?? {
+    stage: "STAGE_RETURNED",
+  };
+  return { ...status, outputs, stage: slowest.stage, waitingFor: slowest.waitingFor ?? "" };
 }
 
 /**
@@ -99,13 +145,17 @@ function describeOutput({ source, destination, position, terms }, output) {
   const { stage, waitingFor = "", destinationHeight, receipt } = output;
   const cell = createElement("span");
   if (stage === "STAGE_RETURNED") {
-    const { returnReason = "", returnedAtMs = "0" } = output;
-    const details = `${formatPreciseTime(returnedAtMs)}, because ${describeReturnReason(returnReason)}.`;
+    const { returnReason = "", returnedAtMs } = output;
+    const details = returnedAtMs
+      ? `${formatPreciseTime(returnedAtMs)}, because ${describeReturnReason(returnReason)}.`
+      : "The sender's history has the return.";
     cell.append(createBadge("warning", "Returned"), ` ${details}`);
     return cell;
   }
   cell.append(
-    stage === "STAGE_SETTLED" ? createBadge("good", "Settled") : `${describeWait(waitingFor)}.`,
+    stage === "STAGE_SETTLED"
+      ? createBadge("good", "Settled")
+      : `${describeWait(waitingFor, terms)}.`,
   );
   if (destinationHeight) cell.append(" ", createEpochLink(destination, destinationHeight));
   if (receipt) cell.append(`, ${formatPreciseTime(receipt.certificate.checkpoint.timeMs)}`);
@@ -168,7 +218,7 @@ function renderStatus(status, source, isLocal) {
     ];
   }
   const reachedIndex = [...STAGES.keys()].indexOf(stage);
-  const isUnknown = UNKNOWN_STAGE_WAITS.includes(waitingFor);
+  const isUnknown = UNKNOWN_OUTCOMES.has(waitingFor);
   const steps = [...STAGES].slice(0, isLocal ? 2 : undefined).map(([step, name], index) => {
     const [severity, state] =
       index <= reachedIndex
@@ -182,7 +232,9 @@ function renderStatus(status, source, isLocal) {
     const label = createElement("small", {}, state);
     return createElement("li", { class: severity }, label, name, ...time);
   });
-  const verdict = stage === "STAGE_SETTLED" ? "Settled" : describeWait(waitingFor);
+  const slowestIndex = status.outputs?.findIndex((it) => it.waitingFor === waitingFor) ?? -1;
+  const terms = status.receipt?.exits?.[slowestIndex]?.terms;
+  const verdict = stage === "STAGE_SETTLED" ? "Settled" : describeWait(waitingFor, terms);
   const summary = createSection(
     "Status",
     createElement("p", { role: "status" }, createElement("strong", {}, verdict)),
@@ -286,13 +338,20 @@ function createStatusView(transfer, signal) {
     patchChildren(paymentView, renderPayments(operation, undefined, isLocal(), transfer.sender));
   }
   const view = createLiveView(signal, async () => {
-    await loadPayments();
+    try {
+      await loadPayments();
+    } catch (error) {
+      if (!(error instanceof ScopeError)) throw error;
+      const cause = `only an API key for chain ${transfer.source}, its source, shows this transfer`;
+      return { nodes: [createWarning(`Access denied: ${cause}. ${RECEIPT_ADVICE}`)] };
+    }
     const request = { ...transfer, allowPartial: true, protocolVersion: PROTOCOL_VERSION };
-    const status = await callApi("GetTransferStatus", request, signal);
+    const status = applyCreditedReturns(await callApi("GetTransferStatus", request, signal));
     // It may have executed between the two calls.
     if (status.sourceHeight) await loadPayments();
-    patchChildren(paymentView, renderPayments(operation, status, isLocal(), transfer.sender));
     const exits = status.receipt?.exits ?? [];
+    if (!FINAL_STAGES.includes(status.stage)) await loadCheckpointTime(exits, signal);
+    patchChildren(paymentView, renderPayments(operation, status, isLocal(), transfer.sender));
     const intervalMs = Math.max(backoffMs, exits.length * POLL_INTERVAL_PER_OUTPUT_MS);
     backoffMs = Math.min(backoffMs * POLL_INTERVAL_FACTOR, MAX_POLL_INTERVAL_MS);
     const nodes = renderStatus(status, transfer.source, isLocal());
@@ -368,6 +427,7 @@ export function createTransferSearchPage(transferId, signal) {
     emptyText: "No searched chain has a transfer with this id.",
     searchesChains: true,
     emptyAdvice: NOT_FOUND_ADVICE,
+    deniedText: DENIED_SEARCH_TEXT,
   });
   return [createHeading(transferId), matches, onlyMatchStatus];
 }

@@ -59,6 +59,7 @@ export interface Page {
   nextPageToken?: string;
   /** Only in a page of `FindWallet`. */
   partiallySearchedSources?: number[];
+  hasDeniedChains?: boolean;
   unansweredChains?: { chain: number; error: ChainError }[];
 }
 
@@ -69,6 +70,7 @@ export interface OutputStatus {
   receipt?: { certificate: Certificate };
   returnReason?: string;
   returnedAtMs?: string;
+  hasCreditedReturn?: boolean;
 }
 
 export interface TransferStatus {
@@ -87,7 +89,11 @@ export interface TokenListing {
 
 /** By method of the public API. */
 export interface Responses {
-  GetNetworkInfo: { chainCount: number; listedTokens?: TokenListing[] };
+  GetNetworkInfo: {
+    chainCount: number;
+    checkpoint?: { timeMs: string };
+    listedTokens?: TokenListing[];
+  };
   ListCertificates: {
     epochs: { certificate: Certificate; operationCount: number; witnessBytes: number }[];
     nextHeight?: string;

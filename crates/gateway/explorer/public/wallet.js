@@ -18,17 +18,26 @@ import { createPaymentLink, createSenderLink, isRefund, isReturn } from "./retur
 import { createStatementForm } from "./statement.js";
 import { createProblemView } from "./summary.js";
 import { createAmount, describeToken, loadListings } from "./tokens.js";
-import { describeWait, SELF_TRANSFER_NOTE, UNKNOWN_OUTCOME_ADVICE } from "./transfer.js";
+import {
+  describeWait,
+  loadCheckpointTime,
+  RETURNED_WAIT,
+  SELF_TRANSFER_NOTE,
+  UNKNOWN_OUTCOME_ADVICE,
+  UNKNOWN_OUTCOMES,
+} from "./transfer.js";
 import { createValidatedView } from "./validation.js";
 
 const PAGE_SIZE = 25;
 
-/** The listing has every transfer to such a destination, credited or not. */
-const UNKNOWN_OUTCOME_WAITS = [
-  "WAITING_FOR_CLOSED_DESTINATION",
-  "WAITING_FOR_EXTERNAL_DESTINATION",
-];
-const UNKNOWN_OUTCOME_NOTE = `These may have settled. ${UNKNOWN_OUTCOME_ADVICE}`;
+/** The kinds of transfers that the unclaimed listing has besides the unclaimed ones. */
+const OTHER_OUTCOMES = {
+  unknown: {
+    title: "Transfers of unknown outcome",
+    note: `These may have settled. ${UNKNOWN_OUTCOME_ADVICE}`,
+  },
+  returned: { title: "Returned transfers", note: "These are never credited to their recipient." },
+};
 const HISTORY_NOTE =
   "The history has only certified transfers. A payment that the chain has committed, even while paused, is missing here until it is certified, so do not pay again. Search for its id instead.";
 
@@ -70,7 +79,7 @@ function createTransferTable(transfers, isSender) {
     createAmount(exit),
     isSender ? createWalletLink(exit.recipient, exit.destination) : createSenderLink(exit),
     formatTime(bookedAtMs),
-    describeWait(waitingFor),
+    describeWait(waitingFor, exit.terms),
     createReference(exit),
   ]);
   return createTable(
@@ -86,37 +95,49 @@ function createTransferTable(transfers, isSender) {
   );
 }
 
+/** @param {{ waitingFor: string }} transfer */
+function getOutcome({ waitingFor }) {
+  if (waitingFor === RETURNED_WAIT) return "returned";
+  return UNKNOWN_OUTCOMES.has(waitingFor) ? "unknown" : "unclaimed";
+}
+
 /**
- * Returns the section of unclaimed transfers, and one for those whose outcome is unknown. Each has its
- * own pages, so that many of one kind hide none of the other.
+ * Returns the section of unclaimed transfers, and one for each of the other outcomes. Each has its
+ * own pages, so that many of one kind hide none of another.
  * @param {Account} account
  * @param {"WALLET_ROLE_SENDER" | "WALLET_ROLE_RECIPIENT"} role
  * @param {AbortSignal} signal
  */
 function createUnclaimedSections(account, role, signal) {
   const isSender = role === "WALLET_ROLE_SENDER";
-  const unknownOutcomes = createElement("div", { hidden: "" });
-  /** @param {boolean} isUnknown Which of the two kinds the view has. */
-  const createView = (isUnknown) =>
+  const subject = `${isSender ? "from" : "to"} this wallet`;
+  const otherSections = /** @type {const} */ (["unknown", "returned"]).map((outcome) => ({
+    outcome,
+    container: createElement("div", { hidden: "" }),
+  }));
+  /** @param {ReturnType<typeof getOutcome>} shownOutcome */
+  const createView = (shownOutcome) =>
     createPagedView(signal, {
       pageSize: PAGE_SIZE,
       async fetchPage(pageToken) {
         const request = { ...account, role, pageToken, pageSize: PAGE_SIZE };
         const page = await callApi("ListUnclaimedTransfers", request, signal);
         const { transfers = [], nextPageToken } = page;
-        const items = transfers.filter(
-          ({ waitingFor }) => UNKNOWN_OUTCOME_WAITS.includes(waitingFor) === isUnknown,
-        );
-        await loadListings(
-          items.map(({ exit }) => exit),
-          signal,
-        );
-        const mayHaveUnknown = items.length < transfers.length || (isSender && nextPageToken);
-        if (!isUnknown && mayHaveUnknown && !unknownOutcomes.hasChildNodes()) {
-          const content = [createNote(UNKNOWN_OUTCOME_NOTE), createView(true)];
-          unknownOutcomes.append(createSection("Transfers of unknown outcome", ...content));
+        const items = transfers.filter((transfer) => getOutcome(transfer) === shownOutcome);
+        const exits = items.map(({ exit }) => exit);
+        await loadListings(exits, signal);
+        if (shownOutcome === "unclaimed") await loadCheckpointTime(exits, signal);
+        for (const { outcome, container } of otherSections) {
+          const mayHaveItems =
+            transfers.some((it) => getOutcome(it) === outcome) || (isSender && nextPageToken);
+          if (mayHaveItems && !container.hasChildNodes()) {
+            const { title, note } = OTHER_OUTCOMES[outcome];
+            container.append(
+              createSection(`${title} ${subject}`, createNote(note), createView(outcome)),
+            );
+          }
+          if (outcome === shownOutcome && items.length > 0) container.hidden = false;
         }
-        if (isUnknown && items.length > 0) unknownOutcomes.hidden = false;
         return { ...page, items };
       },
       render: (transfers) => [createTransferTable(transfers, isSender)],
@@ -125,8 +146,9 @@ function createUnclaimedSections(account, role, signal) {
         : "None from the searched chains.",
       searchesChains: !isSender,
     });
-  const title = `Unclaimed transfers ${isSender ? "from" : "to"} this wallet on chain ${account.chain}`;
-  return [createSection(title, createView(false)), unknownOutcomes];
+  const title = `Unclaimed transfers ${subject} on chain ${account.chain}`;
+  const containers = otherSections.map(({ container }) => container);
+  return [createSection(title, createView("unclaimed")), ...containers];
 }
 
 /** @param {{ selfTransfer?: boolean }} entry */
@@ -268,6 +290,7 @@ function createWalletSections(wallet, requestedChain, reference, signal) {
     },
     emptyText:
       "This wallet has no balance, history or recent incoming transfer on any searched chain.",
+    deniedText: "This wallet may exist, but not on a chain of your API key.",
     searchesChains: true,
   });
   const form = createNumberForm("Another chain", 0, getRoute);

@@ -112,7 +112,7 @@ test("a returned output is not shown as settled, and its return links to its tra
     return false;
   });
   await page.goto(`${devnet.explorerUrl}#/wallet/${alice.address}?chain=1`);
-  await waitForText(findSection(page, "Unclaimed transfers from"), "Returned to its sender");
+  await waitForText(findSection(page, "Returned transfers from"), "Returned to its sender");
   await page.getByRole("row", { name: "Returned by" }).getByRole("link").first().click();
   await waitForText(findSection(page, "Outputs"), "because the recipient's wallet is blocked");
 });
@@ -148,6 +148,9 @@ test("a reference stays text on every page", async (context) => {
   ] as const) {
     const page = await openPage(context, fragment);
     assert.deepEqual(await readColumn(findSection(page, section), columnNumber), [reference]);
+    const mark = page.locator(".reference .invisible");
+    assert.equal(await mark.getAttribute("data-code"), "U+202E");
+    assert.ok(((await mark.boundingBox())?.width ?? 0) > 20);
   }
 });
 
@@ -216,13 +219,13 @@ test("the overview shows live throughput, and polls only while it is visible", a
   const page = await openPage(context);
   await waitForText(page, "3 of 3");
   await waitForText(findSection(page, "Busiest chains"), "Chain 1");
-  const total = page.locator("dt:text('Settled in all') + dd");
+  const total = page.locator("dt:text('Claims in all') + dd");
   const cell = page.getByRole("link", { name: "Chain 2: healthy" });
   await cell.focus();
   const firstTotal = Number(await total.textContent());
   await waitUntil("a higher total", async () => Number(await total.textContent()) > firstTotal);
   assert.equal(await cell.evaluate((element) => element === document.activeElement), true);
-  assert.ok(Number(await page.locator("dt:text('Settled a second') + dd").textContent()) > 0);
+  assert.ok(Number(await page.locator("dt:text('Claims a second') + dd").textContent()) > 0);
   assert.match((await page.locator("path.settled").getAttribute("d")) ?? "", /^M.*L/);
 
   // A headless page is always visible.
@@ -422,7 +425,7 @@ test("a paused or dead chain is listed as a problem, and a search says that it i
   );
   const transfer = await openPage(context, `#/transfer/${transferId}`);
   await waitForText(transfer, "Chain 2 is not healthy (paused)");
-  await waitForText(findSection(transfer, "Status"), /Waits for .*destination/);
+  await waitForText(findSection(transfer, "Status"), /(Waits for|Outcome unknown:) .*destination/);
   await devnet.runCommand("operator", "resume-chain", "2");
   await transfer.getByRole("status").getByText("Settled").waitFor();
   await waitForText(overview, "3 of 3");

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use buttonwood_api::{ApiKey, KeyScope, parse_api_keys};
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::Hash;
+use buttonwood_protocol::{ChainId, Hash};
 use buttonwood_runtime::Host;
 use buttonwood_transport::Endpoint;
 use foldhash::HashMap;
@@ -23,7 +23,7 @@ use parking_lot::RwLock;
 
 use self::key_requirement::KeyRequirement;
 pub(crate) use self::key_requirement::serve_key_requirement;
-pub(crate) use self::rules::{AccessRule, report_denial};
+pub(crate) use self::rules::{AccessRule, check_submission, report_denial};
 use crate::gateway::CallResult;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,6 +44,7 @@ struct KeyTable {
     scopes: HashMap<Hash, Arc<KeyScope>>,
     /// The first fault of the file. An invalid line grants nothing, and nor does an unreadable file.
     error: Option<String>,
+    is_unreadable: bool,
 }
 
 /// The chains that a request may read.
@@ -59,6 +60,15 @@ impl std::ops::Deref for Scope {
 }
 
 impl Scope {
+    pub fn has_all_chains(&self, chain_count: u32) -> bool {
+        match &**self {
+            KeyScope::AllChains => true,
+            KeyScope::Chains(chains) => {
+                chains.range(..ChainId(chain_count)).count() == chain_count as usize
+            }
+        }
+    }
+
     fn includes(&self, other: &Self) -> bool {
         match (&**self, &**other) {
             (KeyScope::AllChains, _) => true,
@@ -82,12 +92,14 @@ pub(crate) struct Grant {
 impl KeyTable {
     /// The file is often read-only, which `Host`'s file system cannot open, and is never simulated.
     fn read(path: &Path) -> Self {
-        let entries = match std::fs::read(path) {
-            Ok(bytes) => parse_api_keys(&String::from_utf8_lossy(&bytes)),
+        let bytes = std::fs::read(path);
+        let entries = match &bytes {
+            Ok(bytes) => parse_api_keys(&String::from_utf8_lossy(bytes)),
             Err(error) => vec![Err(error.to_string())],
         };
         let error = entries.iter().find_map(|entry| entry.as_ref().err());
         Self {
+            is_unreadable: bytes.is_err(),
             error: error.map(|cause| format!("api_keys_file {}: {cause}", path.display())),
             scopes: entries.into_iter().flatten().map(|it| (it.hash, Arc::new(it.scope))).collect(),
         }
@@ -135,7 +147,7 @@ impl AccessControl {
         if next.error.is_some() && next.error != table.error {
             tracing::warn!(error = next.error, "refusing the API keys that cannot be read");
         }
-        table.error = next.error;
+        (table.error, table.is_unreadable) = (next.error, next.is_unreadable);
         // Unchanged scopes keep their addresses, which `Scope::includes` compares first.
         if next.scopes != table.scopes {
             tracing::info!(key_count = next.scopes.len(), "loaded the API keys");
@@ -145,6 +157,10 @@ impl AccessControl {
 
     pub fn has_reload_error(&self) -> bool {
         self.table.as_ref().is_some_and(|table| table.read().error.is_some())
+    }
+
+    pub fn is_file_unreadable(&self) -> bool {
+        self.table.as_ref().is_some_and(|table| table.read().is_unreadable)
     }
 
     #[inline]
@@ -173,6 +189,11 @@ impl AccessControl {
         let table = table.read();
         match credential.0.and_then(|hash| table.scopes.get(&hash)) {
             Some(scope) => Ok(Scope(Some(scope.clone()))),
+            // The key may be valid, and another server may know it.
+            None if table.is_unreadable => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "this server cannot read its api_keys_file",
+            )),
             None => {
                 let message =
                     "this server needs an API key that it lists, as `Authorization: Bearer KEY`";

@@ -13,9 +13,26 @@ pub(crate) trait AccessRule {
     fn is_allowed(&self, scope: &KeyScope) -> bool;
 }
 
+/// An error travels in headers, which proxies and gRPC clients limit to a few KiB.
+const MAX_NAMED_CHAINS: usize = 16;
+
 pub(crate) fn report_denial(scope: &KeyScope) -> ApiError {
-    let message = format!("the API key is only for the data of chain {scope}");
+    let message = match scope {
+        KeyScope::Chains(chains) if chains.len() > MAX_NAMED_CHAINS => {
+            format!("the API key is only for the data of {} other chains", chains.len())
+        }
+        _ => format!("the API key is only for the data of chain {scope}"),
+    };
     ApiError::new(ErrorCode::AccessDenied, message)
+}
+
+/// A submission's outcome depends on its chains' data, so the key must have one of `chains`.
+pub(crate) fn check_submission(scope: &KeyScope, chains: &[ChainId]) -> Result<(), ApiError> {
+    match chains.iter().any(|chain| scope.contains(*chain)) {
+        true => Ok(()),
+        // An earlier attempt may have executed it.
+        false => Err(ApiError { is_undecided: true, ..report_denial(scope) }),
+    }
 }
 
 fn contains_chain(scope: &KeyScope, chain: Option<u32>) -> bool {
@@ -65,20 +82,21 @@ require_chain! {
     ReadEpochsRequest: chain;
     SubscribeRequest: chain;
 
+    FindLastExitsRequest: source;
     GetPaymentsRequest: source;
     GetReceiptRequest: source;
     GetTransferStatusRequest: source;
     ProveOperationsRequest: source;
 
     // A transfer is the data of both of its chains.
-    FindLastExitsRequest: source | destination;
     GetIncomingExitsRequest: source | destination;
     IsClaimedRequest: source | destination;
     ListGapsRequest: source | destination;
     ProveCreditsRequest: source | destination;
 }
 
-// Each holds a signature or a proof, and its answer is only about what that covers.
+// Their chains are in encoded fields, so the handlers call `check_submission` for each item. A hub
+// request needs its chain's signature instead, before anything is read.
 allow_any_key! {
     is_submission: true;
     ClaimBatchRequest,
@@ -101,10 +119,10 @@ allow_any_key! {
     // Every chain's clients need the registry, the latest headers, and what a destination accepts.
     GetClaimPolicyRequest,
     GetNetworkInfoRequest,
-    GetNetworkStatusRequest,
-    // The handlers of these two apply the key's scope.
+    // The handlers of these three apply the key's scope.
     FindWalletRequest,
     GetClaimProofRequest,
+    GetNetworkStatusRequest,
 }
 
 /// A client verifies the server with it before it sends a key.
@@ -137,5 +155,18 @@ impl AccessRule for proto::WaitForCreditsRequest {
             decode::<Exit>(encoded)
                 .is_ok_and(|exit| scope.contains(exit.source) || scope.contains(exit.destination))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_denial_is_short_for_any_number_of_chains() {
+        for count in [1, MAX_NAMED_CHAINS as u32, 10_000] {
+            let scope = KeyScope::Chains((0..count).map(|it| ChainId(u32::MAX - it)).collect());
+            assert!(report_denial(&scope).message.len() < 256);
+        }
     }
 }

@@ -3,6 +3,7 @@
 mod summary;
 
 use buttonwood_api::proto;
+use buttonwood_messages::ErrorCode;
 use bytes::Bytes;
 use hyper::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, LOCATION, REFERRER_POLICY,
@@ -93,9 +94,13 @@ pub(crate) async fn serve_request(
         // It has part of the answer to this request.
         let request = proto::GetNetworkStatusRequest::default();
         let (status, body) = match server.gateway.access.authorize_request(credential, &request) {
-            Ok(_) => server.explorer_summary.get_response(&server.gateway).await,
+            Ok(grant) => server.explorer_summary.get_response(&server.gateway, &grant.scope).await,
             Err(error) => {
-                (StatusCode::UNAUTHORIZED, json!({ "message": error.message }).to_string().into())
+                let status = match error.code {
+                    ErrorCode::Unauthenticated => StatusCode::UNAUTHORIZED,
+                    _ => StatusCode::SERVICE_UNAVAILABLE,
+                };
+                (status, json!({ "message": error.message }).to_string().into())
             }
         };
         (status, name, body)
