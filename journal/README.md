@@ -407,6 +407,17 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [S22: on a low disk, spam is charged to an honest source](bugs/S22-spam-charged-to-honest-source.md)
 - [S204: a revoked key's `WaitForCredits` goes on delivering](bugs/S204-revoked-key-receives-credits.md)
 - [S208: replicas' ports serve a ledger without an API key](bugs/S208-replica-ports-ignore-api-keys.md)
+- [S203: an unfunded transfer's error reveals another chain's wallet states](bugs/S203-errors-reveal-wallet-states.md)
+- [S205: claim proofs and the network's status reveal other chains' data](bugs/S205-claim-proofs-reveal-other-data.md)
+- [S209: a member's error text controls other users' terminals](bugs/S209-error-text-controls-terminal.md)
+- [A206: the explorer shows denied searches as not found, and returns as waiting](bugs/A206-explorer-wrong-answers.md)
+- [A213: the explorer shows denials as outages, and hides parts of references](bugs/A213-explorer-smaller-faults.md)
+- [H209: clients never leave a gateway whose keys file is unreadable](bugs/H209-no-failover-from-unreadable-keys.md)
+- [H221: accepting an unlisted token needs its issuer's API key](bugs/H221-policy-needs-issuer-key.md)
+- [H222: an output file replaces an API key](bugs/H222-output-replaces-api-key.md)
+- [H223: `HEAD` over HTTP/2 gets a body](bugs/H223-head-over-http2.md)
+- [H224: `ACCESS_DENIED` is too large for proxies and gRPC clients](bugs/H224-denial-lists-every-chain.md)
+- [Three small faults around API keys and streams](bugs/api-key-leads.md)
 - [A200: a batch's operations ran out of order](bugs/A200-repeat-reorders-batch.md)
 - [A208: the leader's clocks moved checkpoint time](bugs/A208-leader-clock-moves-time.md)
 - [A214: a wait ended with `NOT_CERTIFIED` for a certified credit](bugs/A214-stale-credit-wait.md)
