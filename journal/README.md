@@ -146,6 +146,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Overload: bounds in time, and refusals at the edge](network/overload-bounds-in-time.md)
 - [Reactions that deepen an overload](network/overload.md)
 - [The packed stream](network/packed-stream.md)
+- [Paced returns](network/paced-returns.md)
 - [What a node knows about the other chains](network/partial-membership.md)
 - [Pushed delivery](network/pushed-delivery.md)
 - [Pushed routes, and what opened connections](network/pushed-routes.md)
@@ -327,6 +328,12 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H133: a surviving disk holds no complete cut](bugs/H133-surviving-disk-lacks-cut.md)
 - [H134 and H141: two tests with little margin](bugs/H134-H141-tests-with-little-margin.md)
 - [H200: a chain that was rebuilt from exports panicked at every sequencer](bugs/H200-rebuilt-chain-panics.md)
+- [H201, H206: an exit with a deadline waited for the budget of returns](bugs/H201-unknown-time-postpones-exits.md)
+- [H202 to H205: returns delayed other exits, or stopped](bugs/H202-returns-delay-other-exits.md)
+- [H233: a lost urgent notice was not repeated](bugs/H233-lost-urgent-notice.md)
+- [S200: a lying destination stalled an honest source](bugs/S200-lying-destination-stalls-source.md)
+- [S201: padded bundles filled a destination's memory](bugs/S201-padded-bundles.md)
+- [S210: a blocked source forced 2,000 returns a second](bugs/S210-blocked-source-forces-returns.md)
 - [H212: a renewed store credential was reverted, and a recovery used the expired one](bugs/H212-store-credential-has-two-copies.md)
 - [H213: `rebuild` could not reach an aggregator that had moved](bugs/H213-rebuild-ignores-learned-addresses.md)
 - [H214: `rebuild` called an object missing that the store had](bugs/H214-rebuild-ignores-object-store.md)
