@@ -27,6 +27,8 @@ pub enum NodeHealth {
     Leader,
     /// A follower that has caught up, or a stateless node that does its job.
     Ready,
+    /// A replica of a retired chain whose replicas are all stopped or empty. It has no job.
+    Retired,
     /// Holds the cause.
     NotReady(String),
 }
@@ -114,6 +116,27 @@ impl Operator {
         problems.into_iter().next().map_or(Ok(()), |problem| Err(problem.cause))
     }
 
+    pub(crate) fn is_of_retired_chain(&self, node: NodeId) -> bool {
+        let is_retired =
+            |chain| self.deployment.read_registry().is_ok_and(|it| it.is_chain_retired(chain));
+        node.get_chain().is_some_and(is_retired)
+    }
+
+    /// Lists those of `nodes` that are [`NodeHealth::Retired`]. A backup omits a retired chain, so a recovery leaves it empty.
+    pub(crate) async fn list_retired_replicas(&self, nodes: &[NodeId]) -> BTreeSet<NodeId> {
+        let Ok(registry) = self.deployment.read_registry() else { return BTreeSet::new() };
+        let mut chains = BTreeSet::from_iter(nodes.iter().filter_map(|node| node.get_chain()));
+        chains.retain(|chain| registry.is_chain_retired(*chain));
+        let replicas = chains.iter().flat_map(|chain| list_replicas(GroupId::Chain(*chain)));
+        for (node, status) in map_concurrently(replicas, |it| self.get_replica_status(it)).await {
+            if status.is_ok_and(|status| status.last_log_index.is_some()) {
+                chains.retain(|chain| Some(*chain) != node.get_chain());
+            }
+        }
+        let is_listed = |node: &NodeId| node.get_chain().is_some_and(|it| chains.contains(&it));
+        nodes.iter().copied().filter(is_listed).collect()
+    }
+
     pub async fn check_health(&self, nodes: &[NodeId]) -> BTreeMap<NodeId, NodeHealth> {
         let registry = self.deployment.read_registry();
         // A removed checker has no job.
@@ -138,7 +161,7 @@ impl Operator {
         nodes: &[NodeId],
         check_report: impl AsyncFn(NodeId) -> Result<(), String>,
     ) -> BTreeMap<NodeId, NodeHealth> {
-        let check_report = &check_report;
+        let (check_report, retired) = (&check_report, &self.list_retired_replicas(nodes).await);
         let get_status = |replica| self.get_replica_status(replica);
         let groups = BTreeSet::from_iter(nodes.iter().copied().filter_map(NodeId::get_group));
         let earlier =
@@ -148,6 +171,9 @@ impl Operator {
             let Some(group) = node.get_group() else {
                 return check_report(node).await.map(|()| NodeHealth::Ready);
             };
+            if retired.contains(&node) {
+                return Ok(NodeHealth::Retired);
+            }
             earlier[&node].as_ref()?;
             let status = get_status(node).await?;
             let (role, health) = (status.role.clone(), judge_replica(status, group, earlier));

@@ -83,9 +83,12 @@ impl Operator {
     pub async fn fetch_upgrade_status(&self, nodes: &[NodeId]) -> UpgradeStatus {
         let endpoint = self.get_endpoint();
         let version = endpoint.get_host().get_max_format_version();
-        let replies = stream::iter(nodes.iter().copied())
-            .map(async |node| (node, fetch_format_versions(endpoint, node).await))
-            .buffer_unordered(MAX_CONCURRENT_GROUPS);
+        let retired = self.list_retired_replicas(nodes).await;
+        let replies = stream::iter(Vec::from_iter(
+            nodes.iter().copied().filter(|node| !retired.contains(node)),
+        ))
+        .map(async |node| (node, fetch_format_versions(endpoint, node).await))
+        .buffer_unordered(MAX_CONCURRENT_GROUPS);
         let mut status = UpgradeStatus {
             version,
             outdated_nodes: BTreeMap::new(),

@@ -6,7 +6,9 @@ use buttonwood_protocol::{
 };
 use serde_json::{Value, json};
 
-use crate::harness::{FIRST_POSITION, Network, Outcome, SUPPLY, TOKEN, run, withdraw_unchecked};
+use crate::harness::{
+    FIRST_POSITION, Network, Outcome, SUPPLY, TIMEOUT, TOKEN, run, withdraw_unchecked,
+};
 use crate::references::call_api;
 use crate::statements::check_whole_statements;
 
@@ -177,6 +179,11 @@ async fn the_transfers_to_a_chain_that_is_gone_are_refunded_from_its_export() {
     assert_eq!(get_counts(report), json!([2_002, 2_002]));
     let report = run_as_operator(&network, "deploy backup --output-directory backup").expect_json();
     assert_eq!(report["omitted_member_chains"], json!([1]));
+    let (operator, deadline) =
+        (network.cluster.get_operator(), tokio::time::Instant::now() + TIMEOUT);
+    let stopped_replicas = Vec::from_iter(list_replicas(GroupId::Chain(ChainId(1))));
+    operator.wait_until_caught_up(stopped_replicas.clone(), deadline).await.unwrap();
+    assert!(operator.fetch_upgrade_status(&stopped_replicas).await.unreachable_nodes.is_empty());
     // A new sequencer reads the refunds from its archive.
     for node in list_replicas(GroupId::Chain(ChainId(0))) {
         network.cluster.kill_node(node).unwrap();

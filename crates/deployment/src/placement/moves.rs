@@ -256,6 +256,12 @@ impl Application<'_> {
             for &step in candidates {
                 if let Some(cause) = find_unready_peer(&health, step.node) {
                     last_error = cause;
+                } else if health.get(&step.node) == Some(&NodeHealth::Retired)
+                    && step.source.as_ref().is_some_and(|host| self.is_awaited_host(host))
+                    && let Err(cause) = operator.get_replica_status(step.node).await
+                {
+                    // It would move without a copy, and may have data.
+                    last_error = format!("{} must run to move: {cause}", step.node);
                 } else if fits_batch(step, &batch) {
                     batch.push(step.clone());
                 }
@@ -263,7 +269,9 @@ impl Application<'_> {
             if !batch.is_empty() {
                 let nodes = batch.iter().map(|step| step.node);
                 let copied_nodes = nodes
-                    .filter(|node| health.get(node).is_some_and(NodeHealth::is_ready))
+                    .filter(|node| {
+                        matches!(health.get(node), Some(NodeHealth::Leader | NodeHealth::Ready))
+                    })
                     .collect();
                 return Ok((batch, copied_nodes));
             }

@@ -28,6 +28,7 @@ impl Operator {
         let health = self.check_replication(nodes).await;
         let check_node = async |node: NodeId| match (&health[&node], &recovery) {
             (NodeHealth::NotReady(cause), _) => Err(cause.clone()),
+            (NodeHealth::Retired, _) if self.has_empty_retired_peers(node).await => Ok(()),
             _ if node.get_group().is_none() => Ok(()),
             (_, Ok(recovery)) => self.check_certified_history(node, recovery).await,
             (_, Err(error)) => Err(format!("the certified heights are unknown: {error}")),

@@ -33,6 +33,13 @@ impl Operator {
         try_join_all(list_peers(node).map(fetch_status)).await
     }
 
+    /// Returns whether `node` is of a retired chain, and both peers answer that they have never had an entry.
+    pub(super) async fn has_empty_retired_peers(&self, node: NodeId) -> bool {
+        let is_empty = |status: &ReplicaStatus| status.last_log_index.is_none();
+        self.is_of_retired_chain(node)
+            && self.fetch_peer_statuses(node).await.is_ok_and(|it| it.iter().all(is_empty))
+    }
+
     /// Makes both peers of `node` refuse its incarnations below `next_incarnation` for 20 s, and waits
     /// until each has synced every entry that those helped to commit. It has no timeout.
     pub(super) async fn sync_peer_logs(
@@ -41,6 +48,9 @@ impl Operator {
         next_incarnation: u64,
     ) -> Result<(), String> {
         let NodeId::Replica { index, .. } = node else { return Ok(()) };
+        if self.has_empty_retired_peers(node).await {
+            return Ok(());
+        }
         // Beside a failed peer, a fence would only stop the group.
         let mut statuses = list_peers(node).zip(self.fetch_peer_statuses(node).await?);
         if let Some((peer, status)) = statuses.find(|(_, status)| !is_participating(status)) {

@@ -18,7 +18,9 @@ pub(super) fn find_rebuild_obstacle(
     health: &BTreeMap<NodeId, NodeHealth>,
 ) -> Option<&'static str> {
     let mut replicas = node.get_group().into_iter().flat_map(list_replicas);
-    if health[&node].is_ready() {
+    if health[&node] == NodeHealth::Retired {
+        Some("its chain is retired, and no replica that runs has its data")
+    } else if health[&node].is_ready() {
         Some("it answers again")
     } else if replicas.any(|peer| peer != node && dead_nodes.contains(&peer))
         || find_unready_peer(health, node).is_some()
