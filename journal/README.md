@@ -444,3 +444,4 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H215: no cut for a minute after a recovery](bugs/H215-base-waits-for-lost-entries.md)
 - [H226: a chain that returned after the retention counted as damaged](bugs/H226-returning-chain-reported-damaged.md)
 - [S211: one chain's log aged the cut for all](bugs/S211-log-flood-ages-cut.md)
+- [H241: a retired chain blocked `deploy wait` and `deploy apply`](bugs/H241-retired-chain-blocks-apply.md)
