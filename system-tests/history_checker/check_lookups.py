@@ -75,7 +75,9 @@ def check_batch_receipts(seen: Observations) -> None:
             heights = {key: ledger.executions[key].height for key in keys if key in ledger.executions}
         for key in (keys[index] for index in absent if keys[index] in heights):
             stage = stages.get_before(key, call.start)
-            is_returned = call.method == "ProveCredits" and stage == RETURNED
+            is_returned = call.method == "ProveCredits" and (
+                stage == RETURNED or (stage == CLAIM_COMMITTED and key in ledger.return_heights)
+            )
             was_seen = seen.was_certified(chain, heights[key], call.start) or (stage >= min_stage and not is_returned)
             seen.expect("batch_receipts", not was_seen, call, "calls", key, "absent, which was observed earlier")
         for receipt in receipts:
