@@ -5,6 +5,7 @@ from typing import Self
 
 from .borsh import Reader
 from .checkpoints import SignedCheckpoint
+from .errors import VerificationError
 from .exits import REFUND_REASON, Payment, TokenId, read_return_reason
 from .headers import EpochHeader, ExitSummary
 from .merkle_map import PrunedNode, decode_pruned_node
@@ -146,14 +147,14 @@ class EpochExtension:
 
     @classmethod
     def decode(cls, reader: Reader) -> Self:
-        return cls(
-            outflow_limits=reader.read_list(
-                lambda items: (TokenId.decode(items), OutflowLimit.decode(items))
-            ),
-            new_authority=reader.read_option(Reader.read_address),
-            returns=reader.read_list(ClaimReturn.decode),
-            refunds=reader.read_list(Refund.decode),
-        )
+        limits = reader.read_list(lambda items: (TokenId.decode(items), OutflowLimit.decode(items)))
+        has_refunds, has_authority = divmod(reader.read_variant("EpochExtension flags", 4), 2)
+        new_authority = reader.read_address() if has_authority else None
+        returns = reader.read_list(ClaimReturn.decode)
+        refunds = reader.read_list(Refund.decode) if has_refunds else ()
+        if has_refunds and not refunds:
+            raise VerificationError("the announced refunds are empty")
+        return cls(limits, new_authority, returns, refunds)
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,7 +22,9 @@ def encode_answer(call: Call, response: Json) -> bytes:
         error = response["error"]
         operation, refuse_until_ms = base64.b64decode(call.request["encoded"]), call.request.get("refuseUntilMs", 0)
         texts = b"".join(encode_bytes(error[name].encode()) for name in ("code", "message"))
-        return b"\0" + encode_bytes(operation) + struct.pack("<Q", refuse_until_ms) + texts
+        if refuse_until_ms == 0:
+            return b"\0" + encode_bytes(operation) + texts
+        return b"\2" + encode_bytes(operation) + struct.pack("<Q", refuse_until_ms) + texts
     balances = [
         encode_list([encode_token(token) + encode_u128(amount) for token, amount in parse_balances(wallet).items()])
         for wallet in response["wallets"]

@@ -281,10 +281,11 @@ class Reader:
         if version == 1:
             return claims, {}
         limits = dict(self.read_list(lambda: (self.read_token(), self.read_limit())))
-        self.read_bytes(20 * self.read_integer(1))  # new_authority
+        has_refunds, has_authority = divmod(self.read_integer(1), 2)
+        self.read_bytes(20 * has_authority)  # new_authority
         for index, reason in self.read_list(lambda: (self.read_integer(4), self.read_reason())):
             claims[index].return_reason = reason
-        for _ in range(self.read_integer(4)):
+        for _ in range(self.read_integer(4) if has_refunds else 0):
             _, destination, _ = self.read_checkpoint(), self.read_header().chain, self.read_list(self.read_hash)
             self._skip_pruned_map()
             for claim in self._read_checkpoint_claims(destination):

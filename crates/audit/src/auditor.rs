@@ -11,7 +11,6 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
 use crate::epoch_check::{CheckResult, CheckedEpoch, EpochChecker};
-use crate::flows::Reversals;
 use crate::tables::{self, CreditGroup, EpochHashes};
 use crate::wallets::{BalanceKey, Wallets};
 use crate::{
@@ -257,9 +256,7 @@ impl Auditor {
         if let Some(store) = &mut self.ledger.state.store {
             let (height, header_hash) = (header.height, header.compute_hash());
             tables::put_epoch_hashes(store, height, &EpochHashes { header_hash, content_hash });
-            if checked.reversals != Reversals::default() {
-                tables::put_reversals(store, height, &checked.reversals);
-            }
+            tables::put_refunds(store, height, &checked.refund_flows);
             for (index, (source, flows)) in (0..).zip(checked.credit_flows) {
                 let group = CreditGroup {
                     source: source.chain,

@@ -10,7 +10,7 @@ use buttonwood_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::flows::{Flows, Reversals, sum_exits};
+use crate::flows::{Flows, sum_exits};
 use crate::{EpochFault, EpochStatistics, Flow};
 
 /// Large enough to reach the speed of batch verification, small enough to share out a big epoch.
@@ -26,7 +26,8 @@ pub(crate) struct CheckedEpoch {
     pub senders: Vec<Address>,
     pub outflow_levels: Vec<(TokenId, OutflowLevel)>,
     pub exit_flows: Flows,
-    pub reversals: Reversals,
+    /// Its own exits that the epoch refunds.
+    pub refund_flows: Flows,
     /// The claims under each epoch of a source. A returned one counts, as its derived exit does.
     pub credit_flows: Vec<(ExitSummary, BTreeMap<TokenId, Flow>)>,
 }
@@ -117,15 +118,10 @@ fn check_epoch(
         let credits = remaining.split_off(..claims.exits.len()).expect("each claim is a credit");
         (claims.source, sum_exits(credits, |exit| exit.payment.token))
     }));
-    let returned =
-        Vec::from_iter(executed.returns.iter().map(|it| executed.credits[it.claim_index as usize]));
     let refunded =
         Vec::from_iter(witness.input.extension.refunds.iter().flat_map(Refund::iterate_exits));
     Ok(CheckedEpoch {
-        reversals: Reversals {
-            returns: sum_exits(&returned, |exit| (exit.source, exit.payment.token)),
-            refunds: sum_exits(&refunded, |exit| (exit.destination, exit.payment.token)),
-        },
+        refund_flows: sum_exits(&refunded, |exit| (exit.destination, exit.payment.token)),
         statistics: measure_epoch(epoch),
         senders: operations.iter().map(SignedOperation::compute_sender).collect(),
         exit_flows: sum_exits(&executed.exits, |exit| (exit.destination, exit.payment.token)),

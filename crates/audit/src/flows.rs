@@ -20,15 +20,6 @@ pub struct Flow {
 /// By the other chain and the token.
 pub(crate) type Flows = BTreeMap<(ChainId, TokenId), Flow>;
 
-/// The exits that a chain has settled without paying their recipients.
-#[derive(Default, PartialEq, Eq)]
-pub(crate) struct Reversals {
-    /// By source and token.
-    pub returns: Flows,
-    /// By destination and token.
-    pub refunds: Flows,
-}
-
 fn encode_total(total: &Total, writer: &mut impl io::Write) -> io::Result<()> {
     writer.write_all(&total.to_le_bytes())
 }

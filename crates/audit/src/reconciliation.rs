@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use buttonwood_protocol::{ChainId, Height, Registry, RegistryVersion, TokenId};
 use rayon::prelude::*;
 
-use crate::flows::{Flows, Reversals, widen_amount};
+use crate::flows::{Flows, widen_amount};
 
 use crate::summary::find_registry_fork;
 use crate::{AuditError, Flow, SavedAudit, Total, tables};
@@ -36,8 +36,6 @@ pub struct RouteReport {
     pub unmatched: Flow,
     /// Credits under another header than the source's audit has at that height.
     pub conflicting: Flow,
-    /// The part of the three above that the destination has returned.
-    pub returned: Flow,
     /// The exits that the source has refunded.
     pub refunded: Flow,
 }
@@ -76,9 +74,7 @@ pub struct SupplyReport {
     pub in_flight: Total,
     pub sent_to_missing: Total,
     pub unmatched: Total,
-    /// What destinations have returned so far. It is no part of the supply.
-    pub returned: Total,
-    /// Likewise what sources have refunded.
+    /// What sources have refunded so far. It is no part of the supply.
     pub refunded: Total,
     /// The part of `held`, `in_flight` and `sent_to_missing` that is on a retired chain, or on its way to or
     /// from one.
@@ -233,10 +229,7 @@ fn match_credits(destination: &SavedAudit, audits: &Audits) -> Result<CreditMatc
             } += flow;
         }
     }
-    let Reversals { returns, refunds } = tables::sum_reversals(destination.get_store())?;
-    for (key, flow) in returns {
-        matches.routes.entry(key).or_default().returned = flow;
-    }
+    let refunds = tables::sum_refunds(destination.get_store())?;
     credit_count += refunds.values().map(|flow| flow.count).sum::<u64>();
     matches.refunds = refunds;
     let expected = destination.get_summary().totals.claim_count;
@@ -299,8 +292,8 @@ impl Reconciliation {
                 let supply = issuer.get_holdings().supplies.get(&token.index);
                 supply.map_or(Total::ZERO, |supply| widen_amount(supply.issued))
             });
-            let [held, in_flight, sent_to_missing, unmatched, returned, refunded, stranded] =
-                [Total::ZERO; 7];
+            let [held, in_flight, sent_to_missing, unmatched, refunded, stranded] =
+                [Total::ZERO; 6];
             let verdict = self.get_best_verdict();
             (
                 token,
@@ -311,7 +304,6 @@ impl Reconciliation {
                     in_flight,
                     sent_to_missing,
                     unmatched,
-                    returned,
                     refunded,
                     stranded,
                 },
@@ -331,7 +323,6 @@ impl Reconciliation {
             let supply = supplies.get_mut(token).expect(IS_LISTED);
             supply.verdict = supply.verdict.max(route.compute_verdict());
             supply.unmatched += route.unmatched.amount;
-            supply.returned += route.returned.amount;
             supply.refunded += route.refunded.amount;
             let (sum, unsettled) = match route.compute_in_flight() {
                 Some(in_flight) => (&mut supply.in_flight, in_flight),

@@ -9,7 +9,7 @@ use buttonwood_protocol::{
 };
 use buttonwood_storage::{Key, MAX_VALUE_BYTES, Store};
 
-use crate::flows::Reversals;
+use crate::flows::Flows;
 use crate::{AuditError, AuditSummary, Flow, Holdings};
 
 const BALANCES: u8 = b'b';
@@ -17,7 +17,7 @@ const CREDITS: u8 = b'c';
 const EPOCHS: u8 = b'e';
 const LATEST_HEADER_VERSION: u8 = b'l';
 const HEADER_REGISTRY_VERSION: u8 = b'r';
-const REVERSALS: u8 = b'v';
+const REFUNDS: u8 = b'v';
 const SUMMARY: u8 = b's';
 const TRANSFER_IDS: u8 = b't';
 const WALLET_RECORDS: u8 = b'w';
@@ -148,24 +148,19 @@ pub(crate) fn iterate_credit_groups(
 }
 
 /// One row for each chain and token, because an epoch can have more of them than fit a value.
-pub(crate) fn put_reversals(store: &mut Store, height: Height, reversals: &Reversals) {
-    let returns = reversals.returns.iter().map(|row| (false, row));
-    let rows = returns.chain(reversals.refunds.iter().map(|row| (true, row)));
-    for (index, row) in (0u32..).zip(rows) {
-        store.put(
-            &build_key(REVERSALS, &[&height.0.to_be_bytes(), &index.to_be_bytes()]),
-            &encode(&row),
-        );
+pub(crate) fn put_refunds(store: &mut Store, height: Height, refunds: &Flows) {
+    for (index, row) in (0u32..).zip(refunds) {
+        let key = build_key(REFUNDS, &[&height.0.to_be_bytes(), &index.to_be_bytes()]);
+        store.put(&key, &encode(&row));
     }
 }
 
 /// Sums those of every flushed epoch.
-pub(crate) fn sum_reversals(store: &Store) -> Result<Reversals, AuditError> {
-    let mut sums = Reversals::default();
-    for entry in store.iterate_flushed(&[REVERSALS], &[REVERSALS + 1]) {
-        let (is_refund, (key, flow)): (bool, (_, Flow)) = decode_value(&entry?.1)?;
-        let flows = if is_refund { &mut sums.refunds } else { &mut sums.returns };
-        *flows.entry(key).or_default() += flow;
+pub(crate) fn sum_refunds(store: &Store) -> Result<Flows, AuditError> {
+    let mut sums = Flows::new();
+    for entry in store.iterate_flushed(&[REFUNDS], &[REFUNDS + 1]) {
+        let (key, flow): (_, Flow) = decode_value(&entry?.1)?;
+        *sums.entry(key).or_default() += flow;
     }
     Ok(sums)
 }

@@ -89,12 +89,7 @@ impl Client {
         let signature =
             accept_field(decode_field("encoded_signature", &response.encoded_signature))?;
         let proto::Error { code, message, .. } = error;
-        let answer = Answer::Refusal {
-            operation: &encoded,
-            refuse_until_ms,
-            code: &code,
-            message: &message,
-        };
+        let answer = Answer::new_refusal(&encoded, refuse_until_ms, &code, &message);
         self.verifier
             .verify(server, |keys, _| answer.verify(chain, nonce, &signature, keys))
             .await?;

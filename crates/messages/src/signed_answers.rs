@@ -37,8 +37,7 @@ pub struct GetSignedBalances {
 impl ConfirmOperation {
     pub fn build_answer<'a>(&'a self, error: &'a ApiError) -> Answer<'a> {
         let (code, message) = (error.code.get_name(), &error.message);
-        let (operation, refuse_until_ms) = (&self.encoded, self.refuse_until_ms);
-        Answer::Refusal { operation, refuse_until_ms, code, message }
+        Answer::new_refusal(&self.encoded, self.refuse_until_ms, code, message)
     }
 }
 

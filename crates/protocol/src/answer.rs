@@ -18,9 +18,8 @@ define_bytes!(
 /// Each has the request that it answers.
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Answer<'a> {
-    /// The encoded `SignedOperation` never executes. If that follows from the chain's state, nor does
-    /// any signing of its transfer id up to `refuse_until_ms`.
-    Refusal { operation: &'a [u8], refuse_until_ms: u64, code: &'a str, message: &'a str },
+    /// The encoded `SignedOperation` never executes.
+    Refusal { operation: &'a [u8], code: &'a str, message: &'a str },
     Balances {
         wallets: &'a [Address],
         token: Option<TokenId>,
@@ -28,6 +27,9 @@ pub enum Answer<'a> {
         /// By wallet, the nonzero ones in token order.
         balances: &'a [Vec<(TokenId, Amount)>],
     },
+    /// Like `Refusal`. If that follows from the chain's state, it also covers every signing of the transfer
+    /// id up to `refuse_until_ms`.
+    ExtendedRefusal { operation: &'a [u8], refuse_until_ms: u64, code: &'a str, message: &'a str },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,7 +43,20 @@ pub struct AnswerSignature {
 #[error("the current key of chain {0} has not signed the answer")]
 pub struct UnsignedAnswer(pub ChainId);
 
-impl Answer<'_> {
+impl<'a> Answer<'a> {
+    /// `refuse_until_ms` is the request's, which is 0 if that omits it.
+    pub fn new_refusal(
+        operation: &'a [u8],
+        refuse_until_ms: u64,
+        code: &'a str,
+        message: &'a str,
+    ) -> Self {
+        match refuse_until_ms {
+            0 => Self::Refusal { operation, code, message },
+            _ => Self::ExtendedRefusal { operation, refuse_until_ms, code, message },
+        }
+    }
+
     fn build_statement(
         &self,
         (network, chain): (NetworkId, ChainId),

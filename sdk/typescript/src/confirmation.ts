@@ -5,7 +5,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import type { Service } from "./caller.js";
 import { ButtonwoodError, checkProof, classifyAttemptError } from "./error.js";
-import { verifyAnswer } from "./protocol/answers.js";
+import { type Answer, verifyAnswer } from "./protocol/answers.js";
 import { type OperationReceipt, verifyOperationReceipt } from "./protocol/receipts.js";
 import { findRefusalTimeMs } from "./signing-times.js";
 import type { Verifier } from "./verifier.js";
@@ -31,7 +31,11 @@ export async function fetchOutcome(
     return await verifier.verify(service, (registry) => {
       if (!response.error) return verifyOperationReceipt(registry, response.encodedReceipt, signed);
       const { code, message } = response.error;
-      const answer = { kind: "refusal", operation: encoded, refuseUntilMs, code, message } as const;
+      const refusal = { operation: encoded, code, message };
+      const answer: Answer =
+        refuseUntilMs === 0n
+          ? { kind: "refusal", ...refusal }
+          : { kind: "extendedRefusal", refuseUntilMs, ...refusal };
       verifyAnswer(registry, request, answer, response.encodedSignature);
       // A chain records only a refusal's code and time, so only its first answer has the cause.
       const isSameRefusal =

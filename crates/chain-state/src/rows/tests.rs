@@ -437,7 +437,7 @@ fn the_bytes_of_entries_and_of_what_they_archive_are_frozen() {
         commands == GOLDEN_COMMANDS,
         "the encoder writes other bytes, for {prefixes:?}:\n{commands}"
     );
-    assert_eq!(prefixes, ["d0c9e1a127221d7b", "a09b81c35bb3ed60"]);
+    assert_eq!(prefixes, ["d0c9e1a127221d7b", "494f003e664a2878"]);
 }
 
 /// Returns the result of applying the second epoch, after `modify` has changed it.

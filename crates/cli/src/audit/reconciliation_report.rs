@@ -23,7 +23,7 @@ use crate::views::add_token;
 
 /// A list of chains in an error message ends after this many. The report has them all.
 const MAX_NAMED_CHAINS: usize = 10;
-const SUPPLY_COLUMNS: [&str; 12] = [
+const SUPPLY_COLUMNS: [&str; 11] = [
     "token",
     "symbol",
     "result",
@@ -33,11 +33,10 @@ const SUPPLY_COLUMNS: [&str; 12] = [
     "sent_to_missing",
     "unmatched",
     "difference",
-    "returned",
     "refunded",
     "stranded",
 ];
-const ROUTE_COLUMNS: [&str; 14] = [
+const ROUTE_COLUMNS: [&str; 13] = [
     "destination",
     "source",
     "token",
@@ -50,7 +49,6 @@ const ROUTE_COLUMNS: [&str; 14] = [
     "in_flight",
     "unmatched",
     "conflicting",
-    "returned",
     "refunded",
 ];
 
@@ -217,7 +215,6 @@ fn describe_route(
     row["in_flight"] = json!(route.compute_in_flight().map(format));
     row["unmatched"] = json!(credits.map(|_| format(route.unmatched.amount)));
     row["conflicting"] = json!(credits.map(|_| format(route.conflicting.amount)));
-    row["returned"] = json!(credits.map(|_| format(route.returned.amount)));
     row["refunded"] = json!(route.exits.map(|_| format(route.refunded.amount)));
     row
 }
@@ -233,7 +230,6 @@ fn list_supply_rows(result: &Reconciliation) -> impl Iterator<Item = Value> {
         row["sent_to_missing"] = json!(format(supply.sent_to_missing));
         row["unmatched"] = json!(format(supply.unmatched));
         row["difference"] = json!(supply.compute_difference().map(format));
-        row["returned"] = json!(format(supply.returned));
         row["refunded"] = json!(format(supply.refunded));
         row["stranded"] = json!(format(supply.stranded));
         row

@@ -218,7 +218,7 @@ async fn the_transfers_to_a_chain_that_is_gone_are_refunded_from_its_export() {
     network.run("export --chain 0 --output-file exports/0.export").expect_json();
     let supply = reconcile_chains(&network);
     assert_eq!(
-        ["in_flight", "returned", "refunded", "stranded"].map(|name| &supply[name]),
-        ["0", "30", "4007", "100"]
+        ["in_flight", "refunded", "stranded"].map(|name| &supply[name]),
+        ["0", "4007", "100"]
     );
 }

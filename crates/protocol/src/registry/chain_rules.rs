@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 
-use crate::encoding::{Domain, hash_value};
+use crate::encoding::{Domain, hash_value, read_flagged_option, write_flagged_option};
 use crate::keys::Statement;
 use crate::limits::MAX_OUTFLOW_LIMITS;
 use crate::{
@@ -12,13 +12,31 @@ use crate::{
     RegistryChange, RegistryError, RegistryVersion, SecretKey, Signature, TokenId,
 };
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChainRules {
     pub outflow_limits: BTreeMap<TokenId, OutflowLimit>,
     /// The last replacement of the token authority, with its version.
     pub authority_replacement: Option<(RegistryVersion, Address)>,
-    /// Of a draining chain.
+    /// Of a draining chain. The tag of `authority_replacement` announces it.
     pub successor: Option<ChainId>,
+}
+
+impl BorshSerialize for ChainRules {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { outflow_limits, authority_replacement, successor } = self;
+        outflow_limits.serialize(writer)?;
+        write_flagged_option(authority_replacement, successor.is_some(), writer)?;
+        successor.iter().try_for_each(|chain| chain.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for ChainRules {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let outflow_limits = BTreeMap::deserialize_reader(reader)?;
+        let (authority_replacement, has_successor) = read_flagged_option(reader)?;
+        let successor = has_successor.then(|| ChainId::deserialize_reader(reader)).transpose()?;
+        Ok(Self { outflow_limits, authority_replacement, successor })
+    }
 }
 
 impl ChainRules {

@@ -21,17 +21,18 @@ import {
 } from "./values.js";
 
 const answerCoder = createEnumCoder({
-  refusal: struct({
-    operation: bytes(U32LE),
-    refuseUntilMs: U64LE,
-    code: string(U32LE),
-    message: string(U32LE),
-  }),
+  refusal: struct({ operation: bytes(U32LE), code: string(U32LE), message: string(U32LE) }),
   balances: struct({
     wallets: createListCoder(addressCoder),
     token: optional(bool, tokenCoder),
     height: U64LE,
     balances: createListCoder(createListCoder(struct({ token: tokenCoder, amount: amountCoder }))),
+  }),
+  extendedRefusal: struct({
+    operation: bytes(U32LE),
+    refuseUntilMs: U64LE,
+    code: string(U32LE),
+    message: string(U32LE),
   }),
 });
 export type Answer = Decoded<typeof answerCoder>;

@@ -369,11 +369,19 @@ const refundCoder = struct({
   exits: checkpointClaimsCoder,
 });
 
+const newAuthority = addressCoder;
+const returns = createListCoder(struct(claimReturnFields));
+const refunds = createListCoder(refundCoder);
+
 const epochExtensionCoder = struct({
   outflowLimits: createListCoder(struct({ token: tokenCoder, limit: outflowLimitCoder })),
-  newAuthority: optional(bool, addressCoder),
-  returns: createListCoder(struct(claimReturnFields)),
-  refunds: createListCoder(refundCoder),
+  // Bit 0 of the tag announces `newAuthority`, and bit 1 `refunds`.
+  changes: createEnumCoder({
+    plain: struct({ returns }),
+    withAuthority: struct({ newAuthority, returns }),
+    withRefunds: struct({ returns, refunds }),
+    withBoth: struct({ newAuthority, returns, refunds }),
+  }),
 });
 
 const witnessFields = {

@@ -4,16 +4,18 @@
 //! the structs here, and the encoders against these structs, field by field: a round trip of a sample
 //! does not notice two swapped fields.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_fuzz::encodings::generate_encodings;
+use buttonwood_protocol::limits::{MAX_EPOCH_CLAIMS, MAX_OUTFLOW_LIMITS};
 use buttonwood_protocol::{
     self as current, Action, Address, Amount, Certificate, ChainId, CheckerId, ClaimMode,
-    EpochInput, Exit, GenesisChain, Hash, OutputTerms, PaymentTerms, ProtocolVersion, PrunedState,
-    PublicKey, RegistryVersion, Signature, TokenId, TokenListing, TransferId, VersionedPolicy,
-    WalletKey, decode, encode,
+    ClaimReturn, EpochInput, Exit, GenesisChain, Hash, OutflowLimit, OutputTerms, PaymentTerms,
+    ProtocolVersion, PrunedState, PublicKey, RegistryVersion, Signature, TokenId, TokenListing,
+    TransferId, VersionedPolicy, WalletKey, decode, encode, read_list,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -21,6 +23,21 @@ struct Attestation {
     checker: CheckerId,
     registry_version: RegistryVersion,
     signature: Signature,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ChainRules {
+    outflow_limits: BTreeMap<TokenId, OutflowLimit>,
+    authority_replacement: Option<(RegistryVersion, Address)>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EpochExtension {
+    #[borsh(deserialize_with = "read_list::<MAX_OUTFLOW_LIMITS, _, _>")]
+    outflow_limits: Vec<(TokenId, OutflowLimit)>,
+    new_authority: Option<Address>,
+    #[borsh(deserialize_with = "read_list::<MAX_EPOCH_CLAIMS, _, _>")]
+    returns: Vec<ClaimReturn>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -119,6 +136,8 @@ macro_rules! check_layout {
 #[test]
 fn hand_written_encoders_keep_the_released_layouts() {
     check_layout!(Attestation { checker, registry_version, signature } { return_count: 0 });
+    check_layout!(ChainRules { outflow_limits, authority_replacement } { successor: None });
+    check_layout!(EpochExtension { outflow_limits, new_authority, returns } { refunds: Vec::new() });
     check_layout!(
         EpochTransfers { certificate, transfers, witness_bytes } { returned_claims: Vec::new() }
     );

@@ -21,11 +21,12 @@ const CONSTANT_TYPES: [&str; 3] = ["FileKind", "PackedTable<", "Table<"];
 const CONSTANT_SUFFIXES: [&str; 8] =
     ["_BIT", "_FLAG", "_FORMAT", "_KEY", "_MAGIC", "_PREFIX", "_TAG", "_VERSION"];
 /// By crate, the constants and aliases that shape a format, although no encoded type names them.
-const OTHER_NAMES: [(&str, &[&str]); 6] = [
+const OTHER_NAMES: [(&str, &[&str]); 7] = [
     ("archiver", &["BASE_DIRECTORY", "LOG_DIRECTORY", "MAGIC"]),
     ("cli", &["EncryptedSeed"]),
     ("client", &["MAX_BATCH_ROWS"]),
     ("merkle", &["Hash"]),
+    ("protocol", &["MAX_EPOCH_CLAIMS", "MAX_EPOCH_REFUNDS", "MAX_OUTFLOW_LIMITS"]),
     (
         "storage",
         &[
