@@ -19,7 +19,9 @@ def retire_chain(network: ArchivedDeployment) -> None:
     network.run_operator("close-chain", RETIRED_CHAIN)
     network.run_checked("export-retirement", "--output-file", "retirement", *options)
     network.run_checked("deploy", "backup", "--output-directory", "closed")
-    network.run_operator("retire-chain", RETIRED_CHAIN, "--retirement-file", "retirement", "--backup-directory", "closed")
+    network.run_operator(
+        "retire-chain", RETIRED_CHAIN, "--retirement-file", "retirement", "--backup-directory", "closed"
+    )
 
 
 def test_apply_after_recovery(network: ArchivedDeployment) -> Verdict:
