@@ -16,3 +16,6 @@ because an earlier attempt may have executed.
 **An unreadable file refuses every key.** Keeping the last table would keep a revoked key.
 
 A server without the setting tests one `Option` for each request.
+
+Two of these choices were wrong. A submission now needs its chain's key ([S203](../bugs/S203-errors-reveal-wallet-states.md)), and an unreadable file makes the gateway
+unavailable ([H209](../bugs/H209-no-failover-from-unreadable-keys.md)).
