@@ -12,7 +12,10 @@ use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 use super::command_part::CommandPart;
 use super::ledger::LedgerChanges;
 use super::tables::decode_value;
-use super::{Abandonment, Compaction, MigrationStep, Recall, RefusalChanges, Replay, Rewind};
+use super::{
+    Abandonment, Compaction, MigrationStep, Recall, RefusalChanges, Replay, Rewind, RuleException,
+    SigningFence,
+};
 
 /// The range of the `max_epoch_bytes` setting. The largest operation or bundle fits the smallest.
 pub const MIN_EPOCH_BYTES: usize = 1 << 20;
@@ -51,6 +54,10 @@ pub enum Command {
     ReplayUnderRules(Replay, ChainRules),
     /// An epoch that `rebuild` has taken from an export, with its entry's extension.
     ExportedEpoch(EpochEntry, EpochExtension),
+    /// Follows a rebuild or a recovery. It also raises the policy's version.
+    RaiseFence(SigningFence),
+    /// [`Self::ReplayUnderRules`] for a chain with uncertified epochs from before the last change of its rules.
+    ReplayBeforeRules(Replay, ChainRules, RuleException),
 }
 
 impl Command {

@@ -18,6 +18,7 @@ mod operation_summary;
 mod prepared_epoch;
 mod refusal;
 mod rows;
+mod signing_fence;
 mod snapshot;
 pub mod tables;
 #[cfg(feature = "testing")]
@@ -40,14 +41,16 @@ pub use history::{Compaction, Compactor, MigrationStep, Recall};
 pub use history_entries::EntryReader;
 pub use ledger::{DraftLedger, LedgerWrites};
 pub use machine::{
-    Abandonment, ChainMachine, HeldHeaders, Replay, ReplayedChain, Rewind,
+    Abandonment, ChainMachine, HeldHeaders, Replay, ReplayedChain, Rewind, RuleException,
     check_backup_holds_header,
 };
 pub use prepared_epoch::{PreparedEpoch, PreparedEpochs};
 pub use refusal::{
-    Refusal, RefusalChanges, compute_refusal_bucket, list_refusals, list_revived_refusals,
+    Refusal, RefusalChanges, RevivedRefusals, compute_refusal_bucket, list_refusals,
+    list_revived_refusals,
 };
 pub use rows::{RowEntry, RowError};
+pub use signing_fence::SigningFence;
 pub use snapshot::ChainSnapshot;
 pub use wallet_index::{EntryLocation, WalletIndex};
 

@@ -25,7 +25,7 @@ use buttonwood_storage::{RecordLocation, Store};
 use tokio::sync::watch;
 
 pub use self::abandonment::Abandonment;
-pub use self::lost_history::{Replay, Rewind, check_backup_holds_header};
+pub use self::lost_history::{Replay, Rewind, RuleException, check_backup_holds_header};
 pub use self::rebuild::{HeldHeaders, ReplayedChain};
 use super::history::{self, Compactor, HistoryForm};
 use super::operation_index::has_table_operations;
@@ -213,6 +213,13 @@ impl ChainMachine {
         cursor.expect("the store holds every node of the exit cursors")
     }
 
+    fn replace_policy(&mut self, store: &mut Store, next: VersionedPolicy) {
+        tables::POLICY.put(store, &(), &next);
+        let replaced = self.policy.send_replace(Arc::new(next));
+        let hash = replaced.compute_hash(self.get_header().chain);
+        tables::REPLACED_POLICIES.put(store, &replaced.version, &hash);
+    }
+
     /// Does nothing unless the parent of `entry` is the current header.
     fn apply_child_entry(
         &mut self,
@@ -242,6 +249,7 @@ impl StateMachine for ChainMachine {
                     | Command::Migrate(_)
                     | Command::Compact(_)
                     | Command::RecordLoss(_)
+                    | Command::RaiseFence(_)
                     | Command::SetDeliveryProgress(_)
             )
     }
@@ -268,11 +276,15 @@ impl StateMachine for ChainMachine {
                 Some(epoch)
             }
             Command::Replay(replay) => {
-                self.apply_replay(store, &replay, &ChainRules::default());
+                self.apply_replay(store, &replay, &ChainRules::default(), None);
                 None
             }
             Command::ReplayUnderRules(replay, rules) => {
-                self.apply_replay(store, &replay, &rules);
+                self.apply_replay(store, &replay, &rules, None);
+                None
+            }
+            Command::ReplayBeforeRules(replay, rules, exception) => {
+                self.apply_replay(store, &replay, &rules, Some(exception));
                 None
             }
             Command::RecordLoss(version) => {
@@ -309,11 +321,16 @@ impl StateMachine for ChainMachine {
             }
             Command::SetPolicy(next) => {
                 if self.policy.borrow().version.checked_add(1) == Some(next.version) {
-                    tables::POLICY.put(store, &(), &next);
-                    let replaced = self.policy.send_replace(Arc::new(next));
-                    let hash = replaced.compute_hash(self.get_header().chain);
-                    tables::REPLACED_POLICIES.put(store, &replaced.version, &hash);
+                    self.replace_policy(store, next);
                 }
+                None
+            }
+            Command::RaiseFence(fence) => {
+                let stored = tables::SIGNING_FENCE.get(store, &()).unwrap_or_default();
+                tables::SIGNING_FENCE.put(store, &(), &stored.merge_fence(fence));
+                let mut policy = VersionedPolicy::clone(&self.policy.borrow());
+                policy.version = fence.choose_policy_version(policy.version);
+                self.replace_policy(store, policy);
                 None
             }
         }

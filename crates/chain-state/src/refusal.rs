@@ -7,7 +7,8 @@ use buttonwood_messages::ErrorCode;
 use buttonwood_protocol::encode;
 use buttonwood_storage::Store;
 
-use super::tables::{EXPIRED_REFUSALS, OperationKey, REFUSALS};
+use super::SigningFence;
+use super::tables::{EXPIRED_REFUSALS, OperationKey, REFUSALS, SIGNING_FENCE};
 
 /// Refuses each signing of one transfer id whose `valid_until_ms` is at most this one's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,10 +62,17 @@ pub fn list_refusals(store: &Store, after: Option<OperationKey>, limit: usize) -
     REFUSALS.list_after(store, after.as_ref(), limit)
 }
 
-/// Returns each bucket's latest deleted record, if `timestamp_ms` has not passed it. That happens only
-/// after a recovery, which returns the chain's timestamp to that of the cut.
-pub fn list_revived_refusals(store: &Store, timestamp_ms: u64) -> Vec<Refusal> {
-    let mut refusals = EXPIRED_REFUSALS.list_after(store, None, usize::MAX);
-    refusals.retain(|refusal| refusal.valid_until_ms >= timestamp_ms);
-    refusals
+/// What stands for the decisions that a recovery or a rebuild has lost.
+#[derive(Default)]
+pub struct RevivedRefusals {
+    /// Each bucket's latest deleted record, if the chain's timestamp has not passed it. That happens only
+    /// after a recovery, which returns the timestamp to that of the cut.
+    pub records: Vec<Refusal>,
+    pub fence: SigningFence,
+}
+
+pub fn list_revived_refusals(store: &Store, timestamp_ms: u64) -> RevivedRefusals {
+    let mut records = EXPIRED_REFUSALS.list_after(store, None, usize::MAX);
+    records.retain(|refusal| refusal.valid_until_ms >= timestamp_ms);
+    RevivedRefusals { records, fence: SIGNING_FENCE.get(store, &()).unwrap_or_default() }
 }

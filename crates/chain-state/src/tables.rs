@@ -17,7 +17,7 @@ use buttonwood_storage::{
 use super::command_part::CommandPart;
 use super::history::{BlockLocation, MigrationProgress, StagedCertificate};
 use super::machine::MachineSnapshot;
-use super::{Refusal, RunId};
+use super::{Refusal, RunId, SigningFence};
 
 pub const SNAPSHOT: Table<(), MachineSnapshot> = Table::new(1);
 /// The pages of the three Merkle maps.
@@ -77,6 +77,10 @@ pub const SEAL_TIMES: Table<Height, u64> = Table::new(23);
 pub const LOSS_VERSION: Table<(), RegistryVersion> = Table::new(24);
 /// Absent until a sequencer has stored which exits their destinations have acknowledged.
 pub const DELIVERY_PROGRESS: Table<(), DeliveryProgress> = Table::new(25);
+/// The `accepted_at_ms` of the last loss after which epochs have kept their registry version.
+pub const EXCEPTED_LOSS: Table<(), u64> = Table::new(61);
+/// Absent until the chain's first rebuild or recovery.
+pub const SIGNING_FENCE: Table<(), SigningFence> = Table::new(60);
 /// The run of the last sealed epoch, and its header hash.
 pub const LAST_RUN: Table<(), (RunId, Hash)> = Table::new(19);
 

@@ -231,7 +231,7 @@ pub async fn rebuild(
     if exported_epoch_count > 0 {
         print_notice(&format!(
             "exports lack refusals and the claim policy: an operation that was refused after height {} \
-             can execute if it is sent again before it expires, and the chain accepts no token until \
+             can execute if it was signed for over 5 minutes, and the chain accepts no token until \
              its authority sets the policy",
             report.log_height
         ));

@@ -32,7 +32,8 @@ pub struct AcceptedLoss {
     /// The last checkpoint of the retired key.
     pub cut_sequence: u64,
     pub cut_time_ms: u64,
-    /// The version that retired the key. No header of an earlier version is certified after it.
+    /// The version that retired the key. A header of an earlier version is certified after it only if it
+    /// precedes the cut and a change of its chain's rules.
     pub registry_version: RegistryVersion,
     /// The leader's wall clock.
     pub accepted_at_ms: u64,

@@ -27,6 +27,11 @@ impl ClaimPolicy {
         self.accepted_tokens.as_ref().unwrap_or(listed_tokens).contains(&token)
     }
 
+    /// Such a policy, which `rebuild` leaves in place of a lost one, returns no exit automatically.
+    pub fn accepts_no_token(&self) -> bool {
+        self.accepted_tokens.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
     pub fn meets_minimum(&self, payment: &Payment) -> bool {
         self.minimum_amounts.get(&payment.token).is_none_or(|minimum| payment.amount >= *minimum)
     }

@@ -68,8 +68,9 @@ pub async fn list_cut_choices(
         for entry in (0..).map_while(|chain| state.get_chain(ChainId(chain)).ok()) {
             let EpochHeader { chain, height, .. } = entry.header;
             position_sum += u128::from(entry.header.get_next_position().0);
-            lacking_chains
-                .extend((!has_header(chain, height, &entry.header_hash)).then_some(chain));
+            let is_needed = !state.get_registry().is_chain_retired(chain);
+            let is_lacking = is_needed && !has_header(chain, height, &entry.header_hash);
+            lacking_chains.extend(is_lacking.then_some(chain));
         }
         choices.pop_if(|last| last.lacking_chains == lacking_chains);
         choices.push(CutChoice {

@@ -180,7 +180,11 @@ impl AggregatorState {
                 "registry_version {registry_version} is above the latest version {latest_version}"
             )));
         }
-        if registry_version < self.get_min_registry_version() {
+        // A sequencer submits only once it has discarded its lost epochs. It replays an epoch from before the
+        // cut under that epoch's own version if the chain's rules have changed since.
+        let may_keep_version = registry_version < self.registry.get_rules_version(chain)
+            && self.registry.get_chain(chain).is_some_and(|record| record.has_replicas);
+        if registry_version < self.get_min_registry_version() && !may_keep_version {
             return Err(AggregatorError::LostHistory(self.get_min_registry_version()));
         }
         let minimum = height.0.saturating_sub(MAX_UNSTORED_EPOCHS).max(previous.stored_height.0);

@@ -11,7 +11,7 @@ use buttonwood_storage::{DataDirectory, StorageError, Store};
 
 use super::{ChainMachine, ReplayedChain};
 use crate::history::{HistoryForm, RecallPlan};
-use crate::tables::{LOSS_VERSION, SEAL_TIMES};
+use crate::tables::{EXCEPTED_LOSS, LOSS_VERSION, SEAL_TIMES};
 use crate::{Command, EpochSource};
 
 /// Bounds the time and memory of one [`Rewind`], unless it is the last or a single epoch is larger.
@@ -32,6 +32,16 @@ pub struct Replay {
     rewind: Rewind,
     cut_sequence: u64,
     registry_version: RegistryVersion,
+}
+
+/// Lets the replayed epochs from before a change of the chain's rules keep their registry version, and so
+/// their rules. The new ones could refuse an operation that was committed before them.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RuleException {
+    /// The version of that change.
+    pub rules_version: RegistryVersion,
+    /// Identifies the loss, because those epochs' versions no longer show that the chain has handled it.
+    pub loss_accepted_at_ms: u64,
 }
 
 impl ChainMachine {
@@ -98,13 +108,15 @@ impl ChainMachine {
         cut_height: Height,
         loss: AcceptedLoss,
         rules: ChainRules,
+        exception: Option<RuleException>,
     ) -> impl Future<Output = Result<Command, StorageError>> + use<> {
         let AcceptedLoss { cut_sequence, registry_version, .. } = loss;
         let rewind = Rewind { header_hash: self.header_hash, height: cut_height };
         let replay = Replay { rewind, cut_sequence, registry_version };
-        let command = match rules == ChainRules::default() {
-            true => Command::Replay(replay),
-            false => Command::ReplayUnderRules(replay, rules),
+        let command = match exception {
+            Some(exception) => Command::ReplayBeforeRules(replay, rules, exception),
+            None if rules == ChainRules::default() => Command::Replay(replay),
+            None => Command::ReplayUnderRules(replay, rules),
         };
         self.plan_step(store, cut_height, command)
     }
@@ -140,21 +152,30 @@ impl ChainMachine {
         }
     }
 
-    pub(super) fn apply_replay(&mut self, store: &mut Store, replay: &Replay, rules: &ChainRules) {
+    pub(super) fn apply_replay(
+        &mut self,
+        store: &mut Store,
+        replay: &Replay,
+        rules: &ChainRules,
+        exception: Option<RuleException>,
+    ) {
         if !self.can_apply_rewind(store, &replay.rewind) {
             return;
         }
         LOSS_VERSION.put(store, &(), &replay.registry_version);
+        exception.inspect(|it| EXCEPTED_LOSS.put(store, &(), &it.loss_accepted_at_ms));
         let mut epochs = Vec::new();
         self.rewind_to(store, replay.rewind.height, |epoch| epochs.push(epoch));
         while let Some(mut epoch) = epochs.pop() {
             let input = &mut epoch.record.witness.input;
             input.retain_claims(|signed| signed.checkpoint.sequence <= replay.cut_sequence);
-            input.registry_version = replay.registry_version;
-            input.extension.outflow_limits = rules.outflow_limits.clone().into_iter().collect();
-            input.extension.new_authority =
-                rules.find_new_authority(self.get_header().registry_version);
-            epoch.record.operations.retain(|signed| rules.check_sweep(&signed.operation).is_ok());
+            if exception.is_none_or(|it| input.registry_version >= it.rules_version) {
+                input.registry_version = replay.registry_version;
+                input.extension.outflow_limits = rules.outflow_limits.clone().into_iter().collect();
+                input.extension.new_authority =
+                    rules.find_new_authority(self.get_header().registry_version);
+                epoch.record.operations.retain(|it| rules.check_sweep(&it.operation).is_ok());
+            }
             self.replay_epoch(store, epoch, HistoryForm::Compact);
         }
     }

@@ -105,6 +105,28 @@ fn every_form_of_history_regenerates_the_extension_and_a_rewind_restores_the_aut
 }
 
 #[tokio::test]
+async fn a_replay_keeps_the_epochs_from_before_a_change_of_the_rules() {
+    let (mut chain, registry_version) = (TestChain::new(), RegistryVersion(3));
+    let mut actions = Vec::from([6, 5, 4].map(|amount| (0, build_withdrawal_action(amount))));
+    actions.push(pass_authority(0, 1));
+    apply_rows(&mut chain, EpochExtension::default(), actions, false);
+    let (expected, rules_version) = (chain.machine.get_header().clone(), RegistryVersion(2));
+    let rules = ChainRules {
+        successor: None,
+        outflow_limits: [(TOKEN, LIMIT)].into(),
+        authority_replacement: Some((rules_version, get_wallet(2))),
+    };
+    let loss =
+        AcceptedLoss { registry_version, cut_sequence: 0, cut_time_ms: 0, accepted_at_ms: 7 };
+    let exception = Some(RuleException { rules_version, loss_accepted_at_ms: 7 });
+    let plan = chain.machine.plan_replay(&chain.store, Height(0), loss, rules, exception);
+    let command = plan.await.unwrap();
+    chain.machine.apply(&mut chain.store, &command.compress());
+    assert_eq!(chain.machine.get_header(), &expected);
+    assert_eq!(tables::EXCEPTED_LOSS.get(&chain.store, &()), Some(7));
+}
+
+#[tokio::test]
 async fn a_replay_drops_what_the_rules_of_the_loss_refuse() {
     let mut chain = TestChain::new();
     let mut actions = Vec::from([6, 5, 4].map(|amount| (0, build_withdrawal_action(amount))));
@@ -118,7 +140,7 @@ async fn a_replay_drops_what_the_rules_of_the_loss_refuse() {
     };
     let loss =
         AcceptedLoss { registry_version, cut_sequence: 0, cut_time_ms: 0, accepted_at_ms: 0 };
-    let plan = chain.machine.plan_replay(&chain.store, Height(0), loss, rules);
+    let plan = chain.machine.plan_replay(&chain.store, Height(0), loss, rules, None);
     let command = plan.await.unwrap();
     chain.machine.apply(&mut chain.store, &command.compress());
 

@@ -11,8 +11,8 @@ use buttonwood_storage::StorageError;
 use futures::FutureExt;
 
 use super::{Chain, Interruption, Sequencer};
-use crate::state::Command;
-use crate::state::tables::{LOSS_VERSION, SEAL_TIMES};
+use crate::state::tables::{EXCEPTED_LOSS, LOSS_VERSION, SEAL_TIMES, SIGNING_FENCE};
+use crate::state::{Command, RuleException, SigningFence};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -151,12 +151,17 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
         return Ok(());
     }
     let LossList { mut losses, first_recorded_version } = fetch_losses(chain, view).await?;
+    let excepted_loss = EXCEPTED_LOSS.get(&chain.replica.lock_state().await.store, &());
+    if let Some(index) = losses.iter().rposition(|it| Some(it.accepted_at_ms) == excepted_loss) {
+        losses.drain(..=index);
+    }
     losses.retain(|loss| loss.registry_version > view.header.registry_version);
     let Some(last_loss) = losses.last() else { return Ok(()) };
     if last_loss.registry_version > chain.context.registry.get().get_aggregator_key().1 {
         let cause = "a recovery has replaced registry entries that this node still has";
         return Err(Interruption::Halted(cause.to_owned()));
     }
+    raise_fence(chain, last_loss).await?;
     let report_failure =
         |error| Interruption::Conflict(format!("cannot read the epochs after the cut: {error}"));
     let (cut_height, mut result) = (view.header.height, Ok(()));
@@ -168,6 +173,7 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
     if lost_header.previous_hash != view.header.compute_hash() {
         return Ok(());
     }
+    let mut is_replayed = false;
     let replayed_loss = AcceptedLoss { registry_version: last_loss.registry_version, ..loss };
     let retained_height =
         find_retained_height(chain, cut_height, loss).await.map_err(report_failure)?;
@@ -180,11 +186,24 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
             false => {
                 let registry = chain.context.registry.get();
                 let rules = registry.build_chain_rules(chain.id, replayed_loss.registry_version);
-                state.machine.plan_replay(&state.store, cut_height, replayed_loss, rules).boxed()
+                let rules_version = registry.get_rules_version(chain.id);
+                // After a fork of the registry, an epoch's version may name other rules than it has followed.
+                let has_exception = height > cut_height
+                    && lost_header.registry_version < rules_version
+                    && !chain.context.registry.has_dropped_entries();
+                let exception =
+                    RuleException { rules_version, loss_accepted_at_ms: last_loss.accepted_at_ms };
+                let exception = has_exception.then_some(exception);
+                state
+                    .machine
+                    .plan_replay(&state.store, cut_height, replayed_loss, rules, exception)
+                    .boxed()
             }
         };
         drop(state);
-        if Box::pin(next).await.map_err(report_failure)?.as_ref() != Some(&lost_header) {
+        if is_replayed
+            || Box::pin(next).await.map_err(report_failure)?.as_ref() != Some(&lost_header)
+        {
             return result;
         }
         tracing::warn!(chain = %chain.id, %height, %cut_height, %retained_height, "discarding lost epochs");
@@ -193,8 +212,21 @@ pub async fn discard_lost_epochs(chain: &Chain, view: &ChainView) -> Result<(), 
         for entry in chain.context.get_host().run_blocking(split).await {
             chain.replica.propose(entry).await?;
         }
+        // An excepted epoch can keep its header.
+        is_replayed = EXCEPTED_LOSS.get(&chain.replica.lock_state().await.store, &())
+            == Some(last_loss.accepted_at_ms);
         result = Err(Interruption::Conflict(format!("the chain returned to height {cut_height}")));
     }
+}
+
+/// Precedes every call after `loss`, so that none repeats what the authority has signed for the lost history.
+async fn raise_fence(chain: &Chain, loss: &AcceptedLoss) -> Result<(), Interruption> {
+    let fence = SigningFence::new(loss.accepted_at_ms.max(loss.cut_time_ms));
+    let stored = SIGNING_FENCE.get(&chain.replica.lock_state().await.store, &());
+    if stored.unwrap_or_default().lost_at_ms < fence.lost_at_ms {
+        chain.replica.propose(Command::RaiseFence(fence).compress()).await?;
+    }
+    Ok(())
 }
 
 /// Precedes the first epoch after `loss`, so that no later sequencer takes that epoch for a lost one.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use buttonwood_archiver::ChunkSink;
-use buttonwood_chain::ReplayedChain;
-use buttonwood_messages::aggregator::GetChain;
+use buttonwood_chain::{Command, ReplayedChain, SigningFence};
+use buttonwood_messages::aggregator::{ChainView, GetChain};
 use buttonwood_messages::recovery::GetRecoveryStatus;
 use buttonwood_node::AggregatorClient;
 use buttonwood_protocol::{CertifiedEpoch, ChainGenesis, ChainId, EpochHeader, GroupId, Height};
@@ -79,22 +79,22 @@ impl Deployment {
 }
 
 /// Fails while the aggregator is halted, because its headers may then be of a lost history.
-async fn fetch_certified_header(
+async fn fetch_chain_view(
     node: &LoadedNode,
     chain: ChainId,
     timeout: Duration,
-) -> Result<EpochHeader, DeploymentError> {
+) -> Result<ChainView, DeploymentError> {
     let endpoint = node.create_client(Host::real());
     let aggregator = &AggregatorClient::new(&endpoint);
     let condition = "the chain's certified header (if the aggregator has moved, pass a --state-directory that knows its addresses)";
-    let header = retry_until(Instant::now() + timeout, condition, || async {
+    let view = retry_until(Instant::now() + timeout, condition, || async {
         let status = aggregator.call(GetRecoveryStatus).await.map_err(|error| error.to_string())?;
         status.halt.map_or(Ok(()), |halt| Err(halt.to_string()))?;
-        Ok(aggregator.call(GetChain { chain }).await.map_err(|error| error.to_string())?.header)
+        aggregator.call(GetChain { chain }).await.map_err(|error| error.to_string())
     });
-    let header = header.await;
+    let view = view.await;
     endpoint.close().await;
-    header
+    view
 }
 
 struct Rebuild {
@@ -114,8 +114,10 @@ pub async fn rebuild_chain(
 ) -> Result<RebuildReport, BackupError> {
     check_is_new(path)?;
     let chain = node.config.node.get_chain().ok_or(BackupError::NotChain(node.config.node))?;
-    let (group, header) =
-        (GroupId::Chain(chain), fetch_certified_header(node, chain, timeout).await?);
+    let group = GroupId::Chain(chain);
+    let ChainView { header, inclusions, quota } = fetch_chain_view(node, chain, timeout).await?;
+    let fence = SigningFence::new(quota.time_ms);
+    let certified_at_ms = inclusions.last().map_or(0, |it| it.get_checkpoint().time_ms);
     let genesis = Arc::new(node.build_chain_genesis_reader()().map_err(DeploymentError::from)?);
     let copies = CopySet::create(node.config.network, get_parent(path))?;
     let directories = sources.list_object_directories(group)?;
@@ -141,7 +143,8 @@ pub async fn rebuild_chain(
     for (copy, cold_segments, headers) in replayed {
         let log_height = headers.get_last_height();
         let exports = exports.clone().filter(|_| log_height < header.height);
-        let output = match rebuild.write_output(&copy, exports).await? {
+        let fence = exports.as_ref().map_or(fence, |_| fence.with_lost_refusals(certified_at_ms));
+        let output = match rebuild.write_output(&copy, exports, fence).await? {
             Ok(output) => output,
             Err(cause) => {
                 rebuild.copies.report_problem(&copy, &cause);
@@ -149,7 +152,7 @@ pub async fn rebuild_chain(
             }
         };
         // A chain that still certifies has replicas that run, and the file would fork from them.
-        let current = fetch_certified_header(node, chain, timeout).await?;
+        let current = fetch_chain_view(node, chain, timeout).await?.header;
         if current != header {
             return Err(BackupError::Exists(format!(
                 "chain {chain} has certified height {} meanwhile, so its replicas run",
@@ -183,11 +186,12 @@ impl Rebuild {
         writer.persist(&copy.path).map(|_| copy)
     }
 
-    /// Returns a file with the log of `copy` and any exported epochs, once its replay has yielded the header.
+    /// Returns a file with the log of `copy`, any exported epochs and `fence`, once its replay has yielded the header.
     async fn write_output(
         &mut self,
         copy: &GroupCopy,
         exports: Option<ExportVisitor>,
+        fence: SigningFence,
     ) -> Result<Result<GroupCopy, String>, BackupError> {
         let output = self.copies.allocate_copy(copy.group, copy.source.clone());
         let (identity, mut editor) =
@@ -195,9 +199,9 @@ impl Rebuild {
         let mut writer = BackupWriter::create(&output.path, identity)?;
         writer.copy_backup(&copy.path, identity, &mut editor)?;
         let (genesis, height) = (self.genesis.clone(), self.header.height);
+        let history = editor.begin_history(Host::real().get_random_u64().max(1));
+        writer.write_chunk(history).with_path("write", &output.path)?;
         if let Some(visit_epochs) = exports {
-            let history = editor.begin_history(Host::real().get_random_u64().max(1));
-            writer.write_chunk(history).with_path("write", &output.path)?;
             let append_epochs = async move |directory: &DataDirectory| {
                 let mut chain = ReplayedChain::open(directory, &genesis).await?;
                 let mut append_command = |command| {
@@ -216,8 +220,10 @@ impl Rebuild {
                 Err(cause) => return Ok(Err(cause)),
             };
         }
-        let end = editor.finish().map_err(BackupError::Invalid)?;
-        writer.write_chunk(end).with_path("write", &output.path)?;
+        let fence = editor.append_command(Command::RaiseFence(fence).compress());
+        for chunk in [fence, editor.finish().map_err(BackupError::Invalid)?] {
+            writer.write_chunk(chunk).with_path("write", &output.path)?;
+        }
         writer.persist(&output.path)?;
         let (genesis, header) = (self.genesis.clone(), self.header.clone());
         let result =

@@ -211,9 +211,9 @@ impl Execution<'_> {
             let mut hold =
                 find_policy_hold(&rules.policy.policy, &rules.registry, source, &exit.payment);
             hold.take_if(|hold| is_manual && matches!(hold, PolicyHold::BelowMinimum(_)));
-            if exit.payment.terms.is_returnable()
-                && (is_manual || !matches!(hold, Some(PolicyHold::BlockedSource(_))))
-            {
+            let holds_returnable_exits = matches!(hold, Some(PolicyHold::BlockedSource(_)))
+                || rules.policy.policy.accepts_no_token();
+            if exit.payment.terms.is_returnable() && (is_manual || !holds_returnable_exits) {
                 let is_refused = hold.is_some();
                 match self.find_return_reason(&exit.payment, hold) {
                     Ok(None) => {}

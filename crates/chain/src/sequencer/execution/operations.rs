@@ -116,6 +116,7 @@ impl Execution<'_> {
             .and_then(|()| {
                 self.executor.refusals.check_revived_records(&key, operation.valid_until_ms)
             })
+            .and_then(|()| self.executor.refusals.fence.check_operation(operation))
             .and_then(|()| decisions.registry_error.clone().map_or(Ok(()), Err));
         let is_checked = result.is_ok();
         let error = match result.and_then(|()| self.execute_operation(client, &verified)) {

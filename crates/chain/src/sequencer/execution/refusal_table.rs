@@ -10,7 +10,9 @@ use buttonwood_messages::{ApiError, ErrorCode};
 use foldhash::HashMap;
 
 use crate::state::tables::OperationKey;
-use crate::state::{Refusal, RefusalChanges, compute_refusal_bucket};
+use crate::state::{
+    Refusal, RefusalChanges, RevivedRefusals, SigningFence, compute_refusal_bucket,
+};
 
 /// A record counts toward a pool by its lifetime. So a flood holds back only signings of a similar
 /// lifetime, and those within a limit below for no longer than that.
@@ -54,6 +56,7 @@ pub struct RefusalTable {
     recorded: Vec<Refusal>,
     /// By bucket, the latest of the records that expired only in a lost history.
     revived_records: HashMap<u32, Refusal>,
+    pub fence: SigningFence,
 }
 
 impl Pool {
@@ -76,7 +79,11 @@ impl RefusalTable {
         table
     }
 
-    pub fn with_revived_records(mut self, records: Vec<Refusal>) -> Self {
+    pub fn with_revived_records(
+        mut self,
+        RevivedRefusals { records, fence }: RevivedRefusals,
+    ) -> Self {
+        self.fence = fence;
         let add_bucket = |record: Refusal| (compute_refusal_bucket(&record.key), record);
         self.revived_records = records.into_iter().map(add_bucket).collect();
         self
@@ -265,7 +272,8 @@ mod tests {
     fn revived_record_refuses_its_key_finally_and_the_rest_of_its_bucket_retriably() {
         let (key, code) = (build_key(1, 0), ErrorCode::UnknownToken);
         let record = Refusal { key, valid_until_ms: 100, code };
-        let table = RefusalTable::default().with_revived_records(vec![record]);
+        let table = RefusalTable::default()
+            .with_revived_records(RevivedRefusals { records: vec![record], ..Default::default() });
         let [colliding_key, other_key] = [true, false].map(|is_colliding| {
             let (mut keys, bucket) =
                 ((1..).map(|index| build_key(1, index)), compute_refusal_bucket(&key));

@@ -1,0 +1,11 @@
+# After a rebuild from exports, every waiting returnable payment was returned
+
+**Found by** an independent tester, a model, with `recovery/rebuild_returns_waiting_exits.py`, which is also the test.
+
+**Symptom.** The exits came back as `unaccepted_token` before the authority could set the policy.
+
+**Cause.** `rebuild` replaces the lost policy by one that accepts no token, which only held exits before returns existed.
+
+**Fix.** Such a policy holds returnable exits, as a block of their source does. That also covers a chain that an earlier executable has rebuilt.
+
+**Cost.** A chain that deliberately accepts no token returns an exit only upon a `claim`.
