@@ -10,7 +10,7 @@ instead of the first receipt. The errors are retriable, and nothing is lost.
 **Fix.** While a chain would answer `CHAIN_STOPPED`, a call looks its transfer ids or claims up in the certified epochs, without a job. That also covers a paused chain and a full disk. Admission under overload is unchanged.
 
 **H150,** which its developer had listed, is the same for a retired chain: a new claim got retriable errors for ever, and `IsClaimed` then waited for its certificate. Such a claim now gets `INVALID_DESTINATION`, and
-[reads omit what is never certified](A221-retired-chain-commits.md). Once the replicas are stopped, nothing can tell whether the chain had credited the exit.
+[reads omit what is never certified](A221-retired-chain-commits.md). Once the replicas are stopped, a gateway gives both answers from the source's refund (`api/retired_chain_without_replicas.py`). Without a refund, no node knows whether the chain had credited the exit.
 
 **Cost.** A stopped chain spends a look-up on each submitted item, which is charged to the client like a repeat.
 

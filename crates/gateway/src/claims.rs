@@ -147,6 +147,16 @@ impl Gateway {
         AdmittedClaim { bundle, permit, detail }: AdmittedClaim,
     ) -> CallResult<proto::ClaimResponse> {
         let (chain, exit_count) = (bundle.destination, bundle.exits.len());
+        let positions = Vec::from_iter(bundle.exits.iter().map(|exit| exit.position));
+        if self.are_refunded(permit.client, (bundle.source.chain, chain), &positions).await {
+            let message = format!("chain {chain} is retired, and the source has refunded the exit");
+            let error = proto::Error::from(ApiError::new(ErrorCode::InvalidDestination, message));
+            let result = proto::ClaimResult { error: error.into(), ..Default::default() };
+            return Ok(proto::ClaimResponse {
+                results: vec![result; exit_count],
+                ..Default::default()
+            });
+        }
         // A task of its own, so that cancelling the call does not release the permit.
         let hold_task = (permit.item_count > exit_count)
             .then(|| tokio::spawn(hold_permits(permit.clone(), FAILED_PROOF_HOLD_DURATION)));
@@ -245,8 +255,10 @@ impl Gateway {
         let source = parse_chain("source", request.source)?;
         let position = Position(require_field("position", request.position)?);
         self.check_chain(source).await?;
-        let receipt =
-            self.call_chain(client, destination, 1, GetClaim { source, position }).await?;
+        let receipt = match self.are_refunded(client, (source, destination), &[position]).await {
+            true => None,
+            false => self.call_chain(client, destination, 1, GetClaim { source, position }).await?,
+        };
         let receipt = receipt.map(|receipt| proto::ClaimReceipt::new(&receipt, Detail::Readable));
         Ok(proto::IsClaimedResponse { claimed: Some(receipt.is_some()), receipt: receipt.into() })
     }

@@ -13,9 +13,13 @@ use buttonwood_messages::wind_down::{
     SubmitRefund,
 };
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
-use buttonwood_protocol::{Exit, Position, RefundProof, ReturnReceipt};
+use buttonwood_protocol::{ChainId, Exit, Position, RefundProof, ReturnReceipt};
 
 use crate::access::{Scope, check_submission};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::chain_search::CHAIN_TIMEOUT;
 use crate::claims::PROOF_BYTES_PER_ITEM;
 use crate::gateway::{CallResult, Gateway, refuse_reply};
 
@@ -88,6 +92,32 @@ impl Gateway {
             amount: amount.to_string(),
         });
         Ok(proto::ListChainBalancesResponse { balances: balances.collect() })
+    }
+
+    /// Returns whether `destination` is retired, and `source` says that it has refunded all of `positions`.
+    /// That shows them unclaimed after the replicas of `destination` have been stopped.
+    pub async fn are_refunded(
+        &self,
+        client: ClientId,
+        (source, destination): (ChainId, ChainId),
+        positions: &[Position],
+    ) -> bool {
+        let registry = self.backend.get_registry();
+        if !registry.is_chain_retired(destination)
+            || source == destination
+            || registry.lacks_replicas(source)
+        {
+            return false;
+        }
+        let reads = positions.iter().map(|&position| {
+            timeout(
+                CHAIN_TIMEOUT,
+                self.call_chain(client, source, 1, GetClaim { source, position }),
+            )
+        });
+        // Boxed, because this rare path would otherwise enlarge every claim's future.
+        let reads = Vec::from_iter(reads.map(Box::pin));
+        join_all(reads).await.iter().all(|refund| matches!(refund, Ok(Ok(Some(_)))))
     }
 
     /// Asks the source of `exit` for its refund. It asks nothing unless the destination is closed, which this
