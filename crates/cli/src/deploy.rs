@@ -363,7 +363,7 @@ fn generate_bundles(
         "network": deployment.get_network_id().to_string(),
         "directory": deployment.get_root().display().to_string(),
         "hosts": Vec::from_iter(hosts),
-        "zone_losses": describe_zone_losses(&zone_model, &deployment, None),
+        "zone_losses": describe_zone_losses(&zone_model, &deployment, None)?,
         "gateways": deployment.list_gateway_urls(),
     }))
 }
@@ -376,7 +376,7 @@ async fn get_status(
     let mut zone_losses = None;
     if let Some(model) = &zone_model {
         let busy_fractions = Operator::new(deployment)?.measure_busy_fractions().await;
-        zone_losses = Some(describe_zone_losses(model, deployment, Some(&busy_fractions)));
+        zone_losses = Some(describe_zone_losses(model, deployment, Some(&busy_fractions))?);
     }
     let host_nodes =
         deployment.list_hosts().into_iter().map(|host| list_checked_nodes(deployment, &host));

@@ -77,7 +77,7 @@ enum OperatorCommand {
     UpgradeChains {
         #[arg(group = "selection")]
         chains: Vec<ChainId>,
-        /// Every chain with replicas. Name a chain that runs other software once that is upgraded
+        /// Every chain that runs Buttonwood. Name a chain that runs other software once that is upgraded
         #[arg(long, group = "selection")]
         all: bool,
     },
@@ -294,9 +294,9 @@ async fn apply_change(
             admin.set_chain_draining(chain, successor, !cancel).await
         }
         UpgradeChains { mut chains, all } => {
-            let registry = admin.get_registry();
-            let listed = (0..registry.get_chain_count()).map(ChainId);
-            chains.extend(listed.filter(|chain| all && !registry.lacks_replicas(*chain)));
+            if all {
+                chains = admin.list_upgradable_chains().map_err(Failure::from_admin_error)?;
+            }
             admin.upgrade_chains(&chains).await
         }
         SetQuota { chain, exits_per_second, burst_seconds } => {

@@ -337,18 +337,19 @@ fn the_key_of_one_holder_is_not_added_to_another() {
     assert_eq!(list_files(root.path()), files);
 }
 
-fn estimate_zone_losses(zones: &str) -> Vec<buttonwood_deployment::ZoneLoss> {
+fn estimate_zone_losses(zones: &str, settings: &str) -> Vec<buttonwood_deployment::ZoneLoss> {
     let hosts = zones.chars().enumerate().map(|(index, zone)| {
         format!("{{ name = \"h{index}\", zone = \"{zone}\", address = \"10.0.0.{index}\" }},")
     });
-    let text = format!("chain_count = 60\nhosts = [{}]", String::from_iter(hosts));
+    let text = format!("chain_count = 60\n{settings}\nhosts = [{}]", String::from_iter(hosts));
     let (topology, root) = (read_topology(&text, "").unwrap(), tempfile::tempdir().unwrap());
-    ZoneModel::new(&topology).estimate_losses(&topology.generate(root.path()).unwrap())
+    let (model, deployment) = (ZoneModel::new(&topology), topology.generate(root.path()).unwrap());
+    model.estimate_losses(&deployment, &deployment.read_registry().unwrap())
 }
 
 #[test]
 fn the_other_two_zones_carry_a_lost_ones_load_only_with_slack() {
-    let losses = estimate_zone_losses("abcabc");
+    let losses = estimate_zone_losses("abcabc", "");
     assert_eq!(losses.len(), 3);
     for loss in losses {
         let limit = loss.compute_max_busy_fraction();
@@ -363,8 +364,17 @@ fn the_other_two_zones_carry_a_lost_ones_load_only_with_slack() {
 }
 
 #[test]
+fn the_loss_of_a_zone_with_a_required_checker_stops_settlement() {
+    for (threshold, expected_count) in [(1, 0), (2, 2)] {
+        let settings = format!("checker_count = 2\nattestation_threshold = {threshold}");
+        let losses = estimate_zone_losses("abc", &settings);
+        assert_eq!(losses.iter().filter(|loss| loss.stops_settlement).count(), expected_count);
+    }
+}
+
+#[test]
 fn the_loss_of_a_zone_with_two_replicas_of_a_group_stops_settlement() {
-    let losses = estimate_zone_losses("aab");
+    let losses = estimate_zone_losses("aab", "");
     assert_eq!(Vec::from_iter(losses.iter().map(|loss| loss.stops_settlement)), [true, false]);
     assert_eq!(losses[0].is_load_carried(&BTreeMap::new()), Some(false));
 }

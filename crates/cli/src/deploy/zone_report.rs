@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use buttonwood_deployment::{Deployment, ZoneLoss, ZoneModel};
 use serde_json::{Value, json};
 
+use crate::failure::Failure;
+
 fn convert_to_percent(fraction: f64) -> u32 {
     (100.0 * fraction).round() as u32
 }
@@ -14,7 +16,7 @@ pub fn describe_zone_losses(
     model: &ZoneModel,
     deployment: &Deployment,
     busy_fractions: Option<&BTreeMap<String, f64>>,
-) -> Value {
+) -> Result<Value, Failure> {
     let describe_loss = |loss: ZoneLoss| {
         let max_busy_fraction = (!loss.stops_settlement).then(|| loss.compute_max_busy_fraction());
         let mut row = json!({
@@ -30,5 +32,6 @@ pub fn describe_zone_losses(
         }
         row
     };
-    model.estimate_losses(deployment).into_iter().map(describe_loss).collect()
+    let losses = model.estimate_losses(deployment, &deployment.read_registry()?);
+    Ok(losses.into_iter().map(describe_loss).collect())
 }

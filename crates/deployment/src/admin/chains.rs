@@ -53,12 +53,19 @@ impl Deployment {
             let path = self.get_root().join(get_chain_genesis_file(chain));
             return Ok(CHAIN_GENESIS.read(&path, Some(self.get_network_id()))?.1);
         }
+        let genesis = self.read_saved_request(chain, registry)?.build_chain_genesis(chain);
+        genesis.ok_or_else(|| refuse_change(format!("chain {chain} runs other software")))
+    }
+
+    fn read_saved_request(
+        &self,
+        chain: ChainId,
+        registry: &Registry,
+    ) -> Result<AdmissionRequest, DeploymentError> {
         let first_key = registry.list_keys(KeyHolder::Chain(chain)).first().copied();
         let first_key =
             first_key.ok_or_else(|| refuse_change(RegistryError::UnknownChain(chain)))?;
-        let request = AdmissionRequest::read(&self.get_saved_request_path(first_key))?;
-        let genesis = request.build_chain_genesis(chain);
-        genesis.ok_or_else(|| refuse_change(format!("chain {chain} runs other software")))
+        Ok(AdmissionRequest::read(&self.get_saved_request_path(first_key))?)
     }
 }
 
@@ -116,6 +123,21 @@ impl RegistryAdmin {
             return Ok(());
         }
         self.submit_change(RegistryChange::RetireChain { chain }).await
+    }
+
+    /// Lists the chains that have protocol version 1, except those that run other software.
+    pub fn list_upgradable_chains(&self) -> Result<Vec<ChainId>, DeploymentError> {
+        let (deployment, registry, mut chains) = (&self.deployment, &self.registry, Vec::new());
+        for chain in (0..registry.get_chain_count()).map(ChainId) {
+            if !registry.is_chain_upgraded(chain)
+                && !registry.lacks_replicas(chain)
+                && (chain.0 < deployment.get_chain_count()
+                    || deployment.read_saved_request(chain, registry)?.ledger_hash.is_none())
+            {
+                chains.push(chain);
+            }
+        }
+        Ok(chains)
     }
 
     /// Raises those of `chains` that have protocol version 1 to version 2.

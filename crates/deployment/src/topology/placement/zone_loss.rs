@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT};
+use buttonwood_protocol::{GroupId, NodeId, REPLICA_COUNT, Registry};
 
 use super::{AGGREGATOR_COST_PER_CHAIN, compute_sequencer_cost, get_pool_cost, get_replica};
 use crate::{Deployment, HostRole, HostSpec, Topology, list_replicas};
@@ -13,7 +13,7 @@ const MAX_BUSY_FRACTION: f64 = 0.9;
 #[derive(Clone, Debug, PartialEq)]
 pub struct ZoneLoss {
     pub zone: String,
-    /// Whether a group loses its quorum, or a pool its last member.
+    /// Whether a group loses its quorum, a pool its last member, or the active checkers their threshold.
     pub stops_settlement: bool,
     /// By how much the load of each remaining host is multiplied.
     load_factors: BTreeMap<String, f64>,
@@ -57,15 +57,17 @@ impl ZoneModel {
     }
 
     /// A node on no host of the topology counts as surviving.
-    pub fn estimate_losses(&self, deployment: &Deployment) -> Vec<ZoneLoss> {
+    pub fn estimate_losses(&self, deployment: &Deployment, registry: &Registry) -> Vec<ZoneLoss> {
         let hosts = BTreeMap::from_iter(self.hosts.iter().map(|host| (&*host.name, host)));
-        let nodes = BTreeMap::from_iter(deployment.list_nodes().into_iter().map(|node| {
+        let nodes =
+            deployment.list_nodes().into_iter().filter(|it| !registry.is_removed_checker(*it));
+        let nodes = BTreeMap::from_iter(nodes.map(|node| {
             (node, deployment.get_host_name(node).and_then(|name| hosts.get(name).copied()))
         }));
-        let (loads_before, _) = self.compute_loads(&nodes, None);
+        let (loads_before, _) = self.compute_loads(&nodes, registry, None);
         let zones = BTreeSet::from_iter(self.hosts.iter().map(|host| &*host.zone));
         Vec::from_iter(zones.into_iter().map(|zone| {
-            let (loads, stops_settlement) = self.compute_loads(&nodes, Some(zone));
+            let (loads, stops_settlement) = self.compute_loads(&nodes, registry, Some(zone));
             let factors = loads.iter().filter_map(|(name, load)| {
                 Some((name.to_string(), load / loads_before.get(name).filter(|load| **load > 0.0)?))
             });
@@ -77,6 +79,7 @@ impl ZoneModel {
     fn compute_loads<'a>(
         &self,
         nodes: &BTreeMap<NodeId, Option<&'a HostSpec>>,
+        registry: &Registry,
         lost_zone: Option<&str>,
     ) -> (BTreeMap<&'a str, f64>, bool) {
         let survives = |node: &NodeId| {
@@ -89,9 +92,12 @@ impl ZoneModel {
                 u32::from(survives(node));
         }
         let mut groups = nodes.keys().filter_map(|node| node.get_group());
-        let has_stop = survivor_counts
-            .iter()
-            .any(|(role, count)| *count == 0 && *role != HostRole::Archiver as u8)
+        let checkers = registry.iterate_active_checkers().map(|(id, _)| NodeId::Checker(id.0));
+        let has_stop = checkers.filter(survives).count()
+            < registry.get_attestation_threshold().into()
+            || survivor_counts
+                .iter()
+                .any(|(role, count)| *count == 0 && *role != HostRole::Archiver as u8)
             || groups.any(|group| list_replicas(group).filter(survives).count() < 2);
         let mut loads = BTreeMap::new();
         for (node, host) in nodes.iter().filter(|(node, _)| survives(node)) {
