@@ -35,7 +35,7 @@ pub use reconciliation::{
     Reconciliation, RouteReport, SupplyReport, Verdict, reconcile_chains, reconcile_with_unstarted,
 };
 pub use retirement_file::{
-    RETIREMENT_MAGIC, RetirementBuilder, RetirementFile, RetirementFileError,
+    RETIREMENT_MAGIC, RetirementBuilder, RetirementFile, RetirementFileError, is_in_gaps,
 };
 pub use saved_audit::{SavedAudit, list_saved_chains};
 pub use summary::{AuditSummary, AuditTotals, Holdings};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_client::Client;
+use buttonwood_client::{ApiError, Client, ReplicaScope};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Amount, CertifiedEpoch, ChainId, ChainState, Checkpoint, ClaimBundle, EpochHeader,
@@ -34,7 +34,7 @@ pub struct RetirementFile {
     pub holdings: Vec<(TokenId, Amount)>,
     /// Every entry under the `nullifier_root` of `header`.
     pub nullifiers: Vec<(u128, u128)>,
-    /// The chain's own exits that were not known to be claimed when the file was built.
+    /// The chain's own exits that were not known to be claimed or refunded when the file was built.
     pub unclaimed_exits: Vec<ClaimBundle>,
 }
 
@@ -83,6 +83,24 @@ impl RetirementFile {
     }
 }
 
+/// Returns whether `position` is in one of `gaps`, which ascend.
+pub fn is_in_gaps(gaps: &[Gap], position: Position) -> bool {
+    let index = gaps.partition_point(|gap| gap.end <= position);
+    gaps.get(index).is_some_and(|gap| gap.start <= position)
+}
+
+/// Returns the last height whose certificate the replicas have, if they lack the epoch of `final_header`.
+async fn find_restored_height(
+    client: &Client,
+    final_header: &EpochHeader,
+) -> Result<Option<Height>, ApiError> {
+    let health = client.get_network_health(ReplicaScope::REPLICA_SCOPE_ALL_CHAINS).await?;
+    let replicas = health.replicas.get(&final_header.chain).into_iter().flatten().flatten();
+    let leader = replicas.filter(|it| it.problem.is_some()).max_by_key(|it| it.committed_height);
+    let leader = leader.filter(|it| it.committed_height < final_header.height);
+    Ok(leader.map(|it| it.certified_height))
+}
+
 /// Executes a chain's epochs from its genesis. It verifies no proof: a file counts only if it has the
 /// final header's root, and each destination verifies its claims.
 pub struct RetirementBuilder<'a> {
@@ -97,29 +115,35 @@ pub struct RetirementBuilder<'a> {
 }
 
 impl<'a> RetirementBuilder<'a> {
-    /// `client` asks the destinations which exits they have claimed.
-    pub fn new(client: &'a Client, origin: &ChainOrigin) -> Result<Self, AuditError> {
+    /// `client` asks the destinations which exits they have claimed, except those in `known_gaps`.
+    pub fn new(
+        client: &'a Client,
+        origin: &ChainOrigin,
+        known_gaps: BTreeMap<ChainId, Vec<Gap>>,
+    ) -> Result<Self, AuditError> {
         origin.check_network(client.get_registry().get_network())?;
         origin.verify()?;
         Ok(Self {
             client,
             state: origin.chain_genesis.build_state()?,
             tokens: origin.chain_genesis.allocations.iter().map(|it| it.token).collect(),
-            gaps: BTreeMap::new(),
+            gaps: known_gaps,
             unanswered_chains: Vec::new(),
             unclaimed_exits: Vec::new(),
         })
     }
 
-    /// Reads every certified epoch from the replicas of `chain`, through `download_client`.
+    /// Reads every certified epoch that the replicas of a closed chain have, through `download_client`.
     pub async fn download(
         client: &'a Client,
         download_client: &Client,
-        chain: ChainId,
+        final_header: &EpochHeader,
+        known_gaps: BTreeMap<ChainId, Vec<Gap>>,
     ) -> Result<Self, DownloadError> {
+        let last_height = find_restored_height(download_client, final_header).await?;
         let (mut download, header) =
-            Download::start(download_client, chain, Height(0), None).await?;
-        let mut builder = Self::new(client, &header.origin)?;
+            Download::start(download_client, final_header.chain, Height(0), last_height).await?;
+        let mut builder = Self::new(client, &header.origin, known_gaps)?;
         while download.fetched_height < header.last_height {
             builder.add_epochs(&download.fetch_epochs().await?).await?;
         }
@@ -183,10 +207,7 @@ impl<'a> RetirementBuilder<'a> {
         let mut selections = Vec::new();
         for exits in epoch.exits.chunk_by(|left, right| left.destination == right.destination) {
             let gaps = self.load_gaps(exits[0].destination).await;
-            let positions = exits.iter().map(|exit| exit.position).filter(|position| {
-                let index = gaps.partition_point(|gap| gap.end <= *position);
-                gaps.get(index).is_some_and(|gap| gap.start <= *position)
-            });
+            let positions = exits.iter().map(|it| it.position).filter(|it| is_in_gaps(gaps, *it));
             selections.push(positions.map(|it| it.0 - epoch.header.first_position.0).collect());
         }
         selections
@@ -195,11 +216,10 @@ impl<'a> RetirementBuilder<'a> {
     async fn load_gaps(&mut self, destination: ChainId) -> &[Gap] {
         if !self.gaps.contains_key(&destination) {
             let gaps = match self.client.get_registry().is_chain_retired(destination) {
-                // It can claim nothing.
-                true => Ok(Vec::new()),
-                false => self.client.list_gaps(destination, self.get_header().chain).await,
+                true => None,
+                false => self.client.list_gaps(destination, self.get_header().chain).await.ok(),
             };
-            let gaps = gaps.unwrap_or_else(|_| {
+            let gaps = gaps.unwrap_or_else(|| {
                 self.unanswered_chains.push(destination);
                 vec![Gap { start: Position(0), end: Gap::OPEN_END }]
             });
@@ -213,8 +233,16 @@ impl<'a> RetirementBuilder<'a> {
             let balance = self.state.balances.get_balance(token, &NoSource);
             (token, balance.expect("the whole balance tree is in memory"))
         });
+        let holdings = holdings.filter(|(_, amount)| *amount != Amount::ZERO).collect();
+        self.unclaimed_exits.retain(|bundle| {
+            let source = bundle.destination.to_refund_source();
+            bundle.exits.iter().any(|exit| {
+                let gap = self.state.nullifiers.find_gap(source, exit.position, &NoSource);
+                gap.expect("the whole nullifier set is in memory").start <= exit.position
+            })
+        });
         RetirementFile {
-            holdings: holdings.filter(|(_, amount)| *amount != Amount::ZERO).collect(),
+            holdings,
             network: self.client.get_registry().get_network(),
             header: self.state.get_header().clone(),
             nullifiers: self.state.nullifiers.list_entries(),

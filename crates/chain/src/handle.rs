@@ -53,6 +53,17 @@ fn is_large_read_batch(batch: &CallBatch) -> bool {
         )
 }
 
+/// Returns whether `request` reads only the genesis or epochs whose certificates `sequencer` has.
+fn is_history_read(request: &ChainRequest, sequencer: &Sequencer) -> bool {
+    let height = match request {
+        ChainRequest::GetGenesisChunk(_) => return true,
+        ChainRequest::GetCertificate(call) => call.height,
+        ChainRequest::ReadEpochs(call) => Some(call.from_height),
+        _ => None,
+    };
+    height.is_some_and(|height| height <= sequencer.epochs.get_certified_height())
+}
+
 pub(crate) fn get_leader(role: &Role) -> Option<u8> {
     match role {
         Role::Follower { leader } => *leader,
@@ -84,7 +95,7 @@ impl Monitored for ChainHandle {
                 Phase::NotLeading => Ok(()),
                 Phase::Sequencing(_) => check_sequencer_readiness(&self.chain),
                 Phase::Recovering => Err("leader: waiting for the aggregator's view".to_owned()),
-                Phase::Halted(cause) => Err(cause.clone()),
+                Phase::Halted { cause, .. } => Err(cause.clone()),
             }
         })
     }
@@ -126,7 +137,8 @@ impl ChainHandle {
             Phase::Recovering => {
                 return Err(self.report_stall("has a new sequencer that is not ready"));
             }
-            Phase::Halted(cause) => {
+            Phase::Halted { history: Some(it), .. } if is_history_read(&request, &it) => it,
+            Phase::Halted { cause, .. } => {
                 return Err(ApiError::new(
                     ErrorCode::ChainStopped,
                     format!("chain {} {cause}", self.chain.id),

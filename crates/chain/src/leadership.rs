@@ -22,7 +22,11 @@ pub enum Phase {
     /// Leading, and waiting for the aggregator's view of the chain.
     Recovering,
     Sequencing(Arc<Sequencer>),
-    Halted(String),
+    Halted {
+        cause: String,
+        /// From [`Sequencer::open_stored_history`].
+        history: Option<Arc<Sequencer>>,
+    },
 }
 
 pub async fn follow_leadership(chain: Arc<Chain>, phase: watch::Sender<Phase>) {
@@ -56,7 +60,8 @@ async fn lead_chain(chain: &Arc<Chain>, phase: &watch::Sender<Phase>) -> Infalli
         let (next_phase, pause) = match interruption {
             Interruption::Halted(_) => {
                 chain.report_problem("halted", &interruption);
-                (Phase::Halted(interruption.to_string()), HALT_RECHECK_INTERVAL)
+                let history = Box::pin(Sequencer::open_stored_history(chain.clone())).await;
+                (Phase::Halted { cause: interruption.to_string(), history }, HALT_RECHECK_INTERVAL)
             }
             Interruption::Deposed | Interruption::Conflict(_) => {
                 tracing::info!(chain = %chain.id, %interruption, "the sequencer stopped");

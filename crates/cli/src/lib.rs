@@ -37,6 +37,7 @@ mod signer;
 mod signing;
 mod statement;
 mod status;
+mod stranded_funds;
 mod stream;
 mod supervisor_lock;
 mod sweep;

@@ -11,7 +11,7 @@ use buttonwood_client::{
 };
 use buttonwood_deployment::{NetworkBackup, RegistryAdmin};
 use buttonwood_protocol::{
-    ChainId, Checkpoint, ClaimBundle, EpochHeader, FinalState, NullifierSet, Registry,
+    ChainId, Checkpoint, ClaimBundle, EpochHeader, FinalState, Gap, NullifierSet, Registry,
 };
 use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
@@ -24,9 +24,10 @@ use crate::connection::{confirm_registry, connect};
 use crate::failure::{Failure, FailureClass, IoContext};
 use crate::operator::add_publication;
 use crate::output::{OutputFile, print_notice};
+use crate::stranded_funds::{RetiredChain, list_gaps, list_stranded_funds};
 use crate::views::add_amount;
 
-const MAX_CONCURRENT_CHAINS: usize = 8;
+pub const MAX_CONCURRENT_CHAINS: usize = 8;
 const MAX_CONCURRENT_CLAIMS: usize = 4;
 const VOID_FILE: &str = "the retirement file is from after a recovery's cut, so it may omit exits whose \
     credits are void; write it again with `export-retirement`";
@@ -42,6 +43,10 @@ pub enum RetirementCommand {
         /// The chain's exports from its first epoch on, in any order [default: read its replicas]
         #[arg(value_name = "EXPORT_FILE")]
         export_files: Vec<PathBuf>,
+        /// The retirement file of a chain that is retired already; without it, every exit to that
+        /// chain is kept. It can be repeated
+        #[arg(long, value_name = "FILE")]
+        earlier_file: Vec<PathBuf>,
     },
     /// Refund the transfers that a retired chain has not credited, and claim its own; it needs no key
     Refund {
@@ -59,11 +64,15 @@ pub struct RetireArguments {
     /// A backup of the network from after `close-chain`
     #[arg(long, value_name = "DIRECTORY", required_unless_present = "force")]
     backup_directory: Option<PathBuf>,
-    /// Retire it although its wallets may still hold tokens, which nobody can move afterwards
+    /// The retirement file of a chain that is retired already. Repeat it for each such chain
+    #[arg(long, value_name = "FILE")]
+    earlier_file: Vec<PathBuf>,
+    /// Retire it although its wallets may still hold tokens, or be owed returns or refunds, which
+    /// nobody can move afterwards
     #[arg(long)]
     strand_balances: bool,
     /// Retire it without a retirement file or a backup. Without the file, nothing is refunded until
-    /// someone runs `refund`, and its balances are not checked
+    /// someone runs `refund`, and --strand-balances is required
     #[arg(long)]
     force: bool,
 }
@@ -73,8 +82,8 @@ pub async fn run_command(
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
     match command {
-        RetirementCommand::ExportRetirement { chain, output_file, export_files } => {
-            export_retirement(chain, &output_file, &export_files, options).await
+        RetirementCommand::ExportRetirement { chain, output_file, export_files, earlier_file } => {
+            export_retirement(chain, &output_file, &export_files, &earlier_file, options).await
         }
         RetirementCommand::Refund { retirement_file } => {
             let client = connect(options).await?;
@@ -148,6 +157,33 @@ async fn fetch_closed_header(client: &Client, chain: ChainId) -> Result<EpochHea
     Err(Failure::from_code(ErrorCode::PreconditionFailed, message))
 }
 
+/// Reads the files of retired chains other than `chain`, and checks each against its chain's last header.
+async fn read_earlier_files(
+    client: &Client,
+    chain: ChainId,
+    paths: &[PathBuf],
+) -> Result<BTreeMap<ChainId, RetiredChain>, Failure> {
+    let (registry, mut chains) = (client.fetch_latest_registry().await?, BTreeMap::new());
+    for path in paths {
+        let (file, listed_at) = read_file(path, &registry)?;
+        let earlier_chain = file.header.chain;
+        if earlier_chain == chain || !registry.is_chain_retired(earlier_chain) {
+            let message = format!(
+                "--earlier-file {} is of chain {earlier_chain}, which is not another retired chain",
+                path.display()
+            );
+            return Err(Failure::from_code(ErrorCode::InvalidArgument, message));
+        }
+        if listed_at.is_some_and(|checkpoint| is_void(&checkpoint, &registry)) {
+            return Err(report_unusable_file(format!("{}: {VOID_FILE}", path.display())));
+        }
+        let header = fetch_closed_header(client, earlier_chain).await?;
+        let gaps = list_gaps(&mut open_nullifiers(&file, &header)?, chain);
+        chains.insert(earlier_chain, RetiredChain { gaps, unclaimed_exits: file.unclaimed_exits });
+    }
+    Ok(chains)
+}
+
 fn open_export(path: &Path) -> Result<BufReader<File>, Failure> {
     File::open(path).map(BufReader::new).with_action(format_args!("read {}", path.display()))
 }
@@ -156,6 +192,7 @@ async fn read_exports<'a>(
     client: &'a Client,
     final_header: &EpochHeader,
     paths: &[PathBuf],
+    known_gaps: BTreeMap<ChainId, Vec<Gap>>,
 ) -> Result<RetirementBuilder<'a>, Failure> {
     let (chain, mut exports) = (final_header.chain, Vec::new());
     for path in paths {
@@ -168,7 +205,7 @@ async fn read_exports<'a>(
     }
     exports.sort();
     let (_, first_header) = ExportReader::open(open_export(exports[0].1)?)?;
-    let mut builder = RetirementBuilder::new(client, &first_header.origin)?;
+    let mut builder = RetirementBuilder::new(client, &first_header.origin, known_gaps)?;
     for (_, path) in exports {
         builder.add_export(open_export(path)?, final_header.height).await?;
     }
@@ -186,6 +223,7 @@ async fn export_retirement(
     chain: ChainId,
     path: &Path,
     export_files: &[PathBuf],
+    earlier_files: &[PathBuf],
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
     let (output, client) = (OutputFile::create(path)?, &connect(options).await?);
@@ -199,9 +237,11 @@ async fn export_retirement(
         let (network, header) = (registry.get_network(), header.clone());
         RetirementFile { network, header, holdings, nullifiers, unclaimed_exits }
     } else {
+        let earlier_chains = read_earlier_files(client, chain, earlier_files).await?;
+        let gaps = earlier_chains.into_iter().map(|(chain, it)| (chain, it.gaps)).collect();
         let builder = match export_files {
-            [] => RetirementBuilder::download(gap_client, client, chain).await?,
-            paths => read_exports(gap_client, &header, paths).await?,
+            [] => RetirementBuilder::download(gap_client, client, &header, gaps).await?,
+            paths => read_exports(gap_client, &header, paths, gaps).await?,
         };
         unanswered_chains.extend(builder.unanswered_chains.iter().map(|chain| chain.0));
         builder.finish()
@@ -209,7 +249,7 @@ async fn export_retirement(
     open_nullifiers(&file, &header)?;
     if file.header.get_next_position() != header.get_next_position() {
         print_notice(&format!(
-            "the exports end at height {}, so the file proves none of the chain's later exits",
+            "the data ends at height {}, so the file proves none of the chain's later exits",
             file.header.height
         ));
     }
@@ -262,8 +302,14 @@ pub async fn retire_chain(
     arguments: RetireArguments,
     options: &GlobalOptions,
 ) -> Result<Value, Failure> {
-    let RetireArguments { chain, retirement_file, backup_directory, strand_balances, .. } =
-        arguments;
+    let RetireArguments {
+        chain,
+        retirement_file,
+        backup_directory,
+        earlier_file,
+        strand_balances,
+        ..
+    } = arguments;
     admin.check_retirement(chain).map_err(Failure::from_admin_error)?;
     let (client, registry) = (connect(options).await?, admin.get_registry());
     let (file, listed_at) =
@@ -280,13 +326,23 @@ pub async fn retire_chain(
             )));
         }
         let header = fetch_closed_header(&client, chain).await?;
-        open_nullifiers(file, &header)?;
-        let is_empty = file.holdings.is_empty() && file.header.balance_root == header.balance_root;
-        if !(is_empty || strand_balances || is_retired) {
-            return Err(refuse_retirement(format!(
-                "the file does not show that chain {chain} is empty; resume it and empty it, or pass --strand-balances"
-            )));
+        let nullifiers = open_nullifiers(file, &header)?;
+        if !(strand_balances || is_retired) {
+            let earlier_chains = read_earlier_files(&client, chain, &earlier_file).await?;
+            let causes =
+                list_stranded_funds(&client, (file, &header), nullifiers, &earlier_chains).await;
+            if !causes.is_empty() {
+                return Err(refuse_retirement(format!(
+                    "retiring chain {chain} may strand funds: {}. Afterwards write a new retirement file \
+                     and backup, or pass --strand-balances to give these funds up",
+                    causes.join(". ")
+                )));
+            }
         }
+    } else if !(strand_balances || is_retired) {
+        return Err(refuse_retirement(format!(
+            "without --retirement-file, nothing shows that chain {chain} is empty; pass it, or --strand-balances"
+        )));
     }
     if let Some(directory) = backup_directory.filter(|_| !is_retired) {
         check_backup(&directory, chain, listed_at, registry)?;
@@ -326,6 +382,12 @@ async fn settle_exits(
         if !registry.lacks_replicas(bundle.destination) {
             bundles.entry(bundle.destination).or_default().push(bundle);
         }
+    }
+    // A retired chain claims nothing, and a retired source refunds nothing.
+    let retired_destinations = bundles.extract_if(.., |it, _| registry.is_chain_retired(*it));
+    let retired_destinations = Vec::from_iter(retired_destinations.map(|(chain, _)| chain.0));
+    if !retired_destinations.is_empty() {
+        report["retired_destinations"] = retired_destinations.into();
     }
     let claims =
         stream::iter(bundles).map(|(chain, bundles)| claim_bundles(client, chain, bundles));

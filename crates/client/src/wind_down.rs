@@ -1,5 +1,7 @@
 //! Refunds the exits to a retired chain, and reads what a sweep and a retirement need.
 
+use std::time::Duration;
+
 use buttonwood_api::field::{
     decode_optional_field, encode_field, parse_address, parse_text, require_field,
 };
@@ -9,7 +11,7 @@ use buttonwood_protocol::{
     Address, Amount, ChainId, ClaimBundle, Exit, FinalState, Gap, NullifierSet, Position,
     RefundError, RefundProof, TokenId,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::Client;
@@ -17,6 +19,10 @@ use crate::failure::{accept_field, check_match};
 
 /// Of one source. Each holds up to 1,000 of the items that a gateway admits for a client.
 const MAX_CONCURRENT_REFUNDS: usize = 8;
+
+/// Of one refund, while the aggregator's key is rotated.
+const MAX_REFUND_ATTEMPTS: usize = 8;
+const REFUND_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Of one source's exits that a retired chain has not claimed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,23 +60,15 @@ impl Client {
         totals: &Mutex<RefundTotals>,
     ) -> Result<(), ApiError> {
         let gaps = nullifiers.lock().list_gaps(source).map_err(RefundError::from)?;
-        let bundles = stream::iter(gaps).flat_map(|Gap { start, end }| {
-            stream::try_unfold(end, move |end| async move {
-                let bundle = self.find_last_exits(source, state.header.chain, Gap { start, end });
-                Ok(bundle.await?.map(|bundle| {
-                    let end = bundle.exits[0].range_start;
-                    (bundle, end)
-                }))
-            })
-        });
+        let bundles = self.stream_exits(source, state.header.chain, gaps);
+        let latest_state = &Mutex::new(state.clone());
         let refund_bundle = |bundle: ClaimBundle| async move {
             let mut exits = Vec::from_iter(bundle.iterate_exits());
             exits.retain(|exit| !exit.payment.terms.is_return());
             let stranded_count = bundle.exits.len() - exits.len();
             let new_count = self.count_unrefunded(source, &exits).await?;
             if new_count > 0 {
-                let proof = RefundProof::new(state, &mut nullifiers.lock(), bundle)?;
-                self.submit_refund(&proof).await?;
+                self.prove_and_submit_refund((latest_state, nullifiers), bundle).await?;
                 if self.count_unrefunded(source, &exits).await? > 0 {
                     let message =
                         format!("chain {source} does not prove a refund that it has acknowledged");
@@ -84,6 +82,48 @@ impl Client {
             Ok(())
         };
         bundles.try_for_each_concurrent(MAX_CONCURRENT_REFUNDS, refund_bundle).await
+    }
+
+    /// Yields proofs of the exits from `source` to `destination` in `gaps`, which are the destination's.
+    pub fn stream_exits(
+        &self,
+        source: ChainId,
+        destination: ChainId,
+        gaps: Vec<Gap>,
+    ) -> impl Stream<Item = Result<ClaimBundle, ApiError>> {
+        stream::iter(gaps).flat_map(move |Gap { start, end }| {
+            stream::try_unfold(end, move |end| async move {
+                let bundle = self.find_last_exits(source, destination, Gap { start, end });
+                Ok(bundle.await?.map(|bundle| {
+                    let end = bundle.exits[0].range_start;
+                    (bundle, end)
+                }))
+            })
+        })
+    }
+
+    /// A source accepts only a checkpoint of the aggregator's current key, so this replaces `state` after a rotation.
+    async fn prove_and_submit_refund(
+        &self,
+        (state, nullifiers): (&Mutex<FinalState>, &Mutex<NullifierSet>),
+        bundle: ClaimBundle,
+    ) -> Result<(), ApiError> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let proof = RefundProof::new(&state.lock(), &mut nullifiers.lock(), bundle.clone())?;
+            let Err(error) = self.submit_refund(&proof).await else { return Ok(()) };
+            let sequence = proof.destination.checkpoint.checkpoint.sequence;
+            if error.code != ErrorCode::UncertifiedProof
+                || attempt_count == MAX_REFUND_ATTEMPTS
+                || !self.fetch_latest_registry().await?.is_checkpoint_key_retired(sequence)
+            {
+                return Err(error);
+            }
+            tokio::time::sleep(REFUND_RETRY_INTERVAL).await;
+            let latest_state = self.fetch_final_state(bundle.destination).await?;
+            *state.lock() = latest_state;
+        }
     }
 
     async fn count_unrefunded(&self, source: ChainId, exits: &[Exit]) -> Result<usize, ApiError> {

@@ -72,6 +72,19 @@ pub async fn recover_certification(
     Ok((certification, time))
 }
 
+/// Returns `None` unless the chain is closed, and the aggregator has certified more than it has stored.
+pub async fn load_stored_certification(chain: &Chain) -> Option<(Certification, ConfirmedTime)> {
+    if !chain.context.registry.get().is_chain_closed(chain.id) {
+        return None;
+    }
+    let (view, time) = fetch_view_and_time(chain).await.ok()?;
+    let state = chain.replica.lock_state().await;
+    let (header, unstored) =
+        (get_stored_header(&state.machine), state.machine.get_unstored_epochs());
+    (header.height < view.header.height)
+        .then(|| (Certification::new(header, unstored.clone(), view.quota), time))
+}
+
 /// Retries until the aggregator answers and its registry version is known here.
 pub async fn fetch_view(chain: &Chain) -> Result<(ChainView, ConfirmedTime), Interruption> {
     loop {

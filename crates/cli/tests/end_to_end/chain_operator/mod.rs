@@ -7,6 +7,7 @@ mod other_software;
 mod policy;
 mod recovery;
 mod released_store;
+mod retirement_guards;
 mod store_contract;
 
 use buttonwood_client::generate_transfer_id;

@@ -27,11 +27,11 @@ const VERIFY: &str = "deploy verify-backup --deployment .";
 const RESTORE: &str = "host restore --bundle . --data-directory nodes";
 
 impl Network {
-    fn run_operator(&self, arguments: &str) -> Outcome {
+    pub(super) fn run_operator(&self, arguments: &str) -> Outcome {
         self.run(&format!("operator --deployment . {arguments}"))
     }
 
-    async fn back_up_groups(&self, groups: &[GroupId]) {
+    pub(super) async fn back_up_groups(&self, groups: &[GroupId]) {
         for &group in groups {
             let leader = self.cluster.find_leader(group, TIMEOUT).await.unwrap();
             self.run_on_node(&format!("backup --output-file {group}.backup"), leader).expect_json();
@@ -57,7 +57,7 @@ impl Network {
     }
 
     /// Restarts every node.
-    fn restore_groups(&self, groups: &[GroupId]) {
+    pub(super) fn restore_groups(&self, groups: &[GroupId]) {
         self.kill_all_nodes();
         for &group in groups {
             self.restore_nodes(&Vec::from_iter(list_replicas(group)), &format!("{group}.backup"));
@@ -85,7 +85,7 @@ impl Network {
     }
 
     /// Returns the option that names the aggregator's next key.
-    fn add_aggregator_key(&self) -> String {
+    pub(super) fn add_aggregator_key(&self) -> String {
         let report =
             self.run("add-key aggregator --key-file next.key --deployment .").expect_json();
         format!("--public-key {}", report["public_key"].as_str().unwrap())

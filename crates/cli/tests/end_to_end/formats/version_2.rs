@@ -140,8 +140,10 @@ impl Round<'_> {
         let file = format!("{chain}.retirement");
         self.run_command(&format!("{OPERATOR} close-chain {chain}"));
         self.run_command(&format!("export-retirement --chain {chain} --output-file {file}"));
+        let earlier_files =
+            String::from_iter((2..chain).map(|it| format!(" --earlier-file {it}.retirement")));
         self.run_command(&format!(
-            "{OPERATOR} retire-chain {chain} --retirement-file {file} --force"
+            "{OPERATOR} retire-chain {chain} --retirement-file {file} --force{earlier_files}"
         ));
         self.wait_for_credits(self.network.alice.get_address(), 2 * self.number);
         self.commands.extend([format!("refund {file}"), format!("history --chain 0 {recipient}")]);
