@@ -376,6 +376,8 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [L211: a retired chain that was gone moved every later recovery back](bugs/L211-retired-chain-holds-cut-back.md)
 - [L212: `export-retirement` refused exports that ran past a recovery's cut](bugs/L212-retirement-exports-past-cut.md)
 - [L213: a retirement file that was newer than the backup lost swept balances](bugs/L213-retirement-file-newer-than-backup.md)
+- [L215: `retire-chain` stranded a returned payment](bugs/L215-retirement-strands-returns.md)
+- [L216: a chain that was gone could not be retired from its backup](bugs/L216-retirement-from-backup.md)
 - [A chain whose replicas were restored in turn halts one epoch short](bugs/R3-replicas-restored-in-turn.md)
 - [R4 to R7: checks that were loosened, or could not see a failure](bugs/R4-R7-loosened-checks.md)
 - [A lost object was found only by chance](bugs/R9-lost-objects.md)
@@ -445,3 +447,5 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H226: a chain that returned after the retention counted as damaged](bugs/H226-returning-chain-reported-damaged.md)
 - [S211: one chain's log aged the cut for all](bugs/S211-log-flood-ages-cut.md)
 - [H241: a retired chain blocked `deploy wait` and `deploy apply`](bugs/H241-retired-chain-blocks-apply.md)
+- [H220: `upgrade-chains --all` upgraded a chain that runs other software](bugs/H220-upgrade-all-includes-other-software.md)
+- [A204: the zone report ignored the attestation threshold](bugs/A204-zone-report-ignores-checkers.md)
