@@ -109,6 +109,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [State storage](chain/state-storage.md)
 - [The transfer id index](chain/transfer-id-index.md)
 - [Storing witnesses or regenerating them](chain/witness-storage.md)
+- [What was signed before a rebuild or a recovery](chain/signing-fence.md)
 
 ## Replication, failures and recovery
 
@@ -428,6 +429,8 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H224: `ACCESS_DENIED` is too large for proxies and gRPC clients](bugs/H224-denial-lists-every-chain.md)
 - [Three small faults around API keys and streams](bugs/api-key-leads.md)
 - [A200: a batch's operations ran out of order](bugs/A200-repeat-reorders-batch.md)
+- [A201: a recovery dropped a committed operation if a limit or a new authority followed it](bugs/A201-replay-under-later-rules.md)
+- [A202: after a rebuild from exports, every waiting returnable payment was returned](bugs/A202-rebuild-returns-waiting-exits.md)
 - [A208: the leader's clocks moved checkpoint time](bugs/A208-leader-clock-moves-time.md)
 - [A214: a wait ended with `NOT_CERTIFIED` for a certified credit](bugs/A214-stale-credit-wait.md)
 - [A220: `retire-chain` left an admitted withdrawal unrefunded](bugs/A220-retirement-misses-draft.md)
@@ -449,3 +452,6 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H241: a retired chain blocked `deploy wait` and `deploy apply`](bugs/H241-retired-chain-blocks-apply.md)
 - [H220: `upgrade-chains --all` upgraded a chain that runs other software](bugs/H220-upgrade-all-includes-other-software.md)
 - [A204: the zone report ignored the attestation threshold](bugs/A204-zone-report-ignores-checkers.md)
+- [A211: a refusal from after the cut survived a recovery](bugs/A211-refusal-after-cut-survives.md)
+- [L208: after a rebuild from exports, a refused withdrawal executed](bugs/L208-refusal-lost-in-rebuild.md)
+- [S202: after a rebuild or a recovery, anyone could replay an authority's old messages](bugs/S202-old-authority-messages-replayed.md)
