@@ -1,5 +1,5 @@
 // A client that has read a registry change must adopt the registry of a recovery that has lost that change.
-// It used to reject every response with a retriable error.
+// It used to reject every response with a retriable error. With --rotation that change is a new operator key.
 //
 // The control makes no registry change after the copy of `deployment`.
 
@@ -16,6 +16,9 @@ import {
 } from "../harness/sdk.mjs";
 
 const MAX_INVALID_RESPONSES = 10;
+const LOST_CHANGE = process.argv.includes("--rotation")
+  ? ["rotate-key", "operator"]
+  : ["set-quota", "0", "--exits-per-second", "5000"];
 
 function runCommand(...args) {
   const options = { cwd: temporaryDirectory, encoding: "utf8", stdio: "pipe" };
@@ -31,7 +34,7 @@ await runScript(async () => {
   const [deployment, copy] = [".devnet", "copy"].map((name) => join(temporaryDirectory, name));
   const filter = (path) => !/^data$|\.(sock|lock)$/.test(basename(path));
   cpSync(deployment, copy, { recursive: true, filter });
-  if (!isControl) runCommand("operator", "set-quota", "0", "--exits-per-second", "5000");
+  if (!isControl) runCommand("operator", ...LOST_CHANGE);
 
   const controller = new AbortController();
   let invalidCount = 0;

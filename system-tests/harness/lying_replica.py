@@ -19,8 +19,8 @@ OK = b"\1"
 # Variant indexes of ChainRequest and ChainReply.
 SUBMIT_CLAIM, GET_EXIT_STATUS, READ_EPOCHS, LIST_EXIT_POSITIONS = 1, 3, 8, 12
 GET_CLAIM_POLICY, GET_DELIVERY_REPORT, PROVE_CREDITS, CALL_BATCH = 20, 24, 29, 35
-# The last fields of ApiError: retry_after_ms and is_chain_overloaded.
-ERROR_SUFFIX = bytes(2 + 1)
+# The last fields of ApiError: retry_after_ms, is_chain_overloaded and return_receipt.
+ERROR_SUFFIX = bytes(2 + 1 + 1)
 UNAVAILABLE_ERROR = b"\0" + b"\0" + bytes(4) + b"\0" + ERROR_SUFFIX
 EMPTY_DELIVERY_REPORT = OK + bytes([GET_DELIVERY_REPORT]) + bytes(2 + 4)
 BATCHED_CALL_HEADER = struct.Struct("<QII")

@@ -55,7 +55,10 @@ export function importSdk(module = "index") {
 /** Builds an example of the Rust SDK, and returns its executable. `--workspace` reuses the tests' build. */
 export function buildRustExample(name) {
   const cwd = getDirectory("BUTTONWOOD_CHECKOUT");
-  execFileSync("cargo", ["build", "--quiet", "--workspace", "--example", name], { cwd });
+  // The case's network namespace has no route, so scripts/test-system fetches the dependencies.
+  execFileSync("cargo", ["build", "--quiet", "--frozen", "--workspace", "--example", name], {
+    cwd,
+  });
   return resolve(cwd, process.env.CARGO_TARGET_DIR ?? "target", "debug/examples", name);
 }
 
