@@ -76,6 +76,16 @@ fn build_registry(outcome: &Outcome) -> Registry {
     registry
 }
 
+/// Waits until the destination has certified an epoch with the rotation's registry version.
+fn wait_for_rotated_epoch(cluster: &mut Cluster) {
+    cluster.run_as_operator("waiting for the rotation's version", |client| async move {
+        let fetch_certificate = || client.retry_call(DESTINATION, GetCertificate { height: None });
+        while fetch_certificate().await.unwrap().header.registry_version < RegistryVersion(1) {
+            tokio::time::sleep(SECOND / 10).await;
+        }
+    });
+}
+
 /// The destination cannot reach `list_blocked_peers` from before the rotation until after it.
 fn rotate_under_load(
     seed: u64,
@@ -94,6 +104,10 @@ fn rotate_under_load(
     rotate_key(&mut cluster);
     withdraw(&mut cluster, ClaimMode::Automatic);
     cluster.simulation.run_for(SECOND / 2);
+    if peers.iter().all(|peer| matches!(peer, NodeId::Relayer(_))) {
+        // Otherwise the destination can seal its backlog under the earlier version.
+        wait_for_rotated_epoch(&mut cluster);
+    }
     cluster.simulation.heal_network();
     // The chain hears from the checkers first.
     let aggregator = list_replicas(GroupId::Aggregator);

@@ -11,8 +11,27 @@ fn run_drawn_seed(seed: u64) -> Report {
     run_seed(Configuration::draw(seed))
 }
 
-/// Also requires that the faults reach the code that they are meant for. Any change to a node changes what
-/// a seed draws, so up to [`MAX_EXTRA_SEEDS`] further ones run while a counter is still 0.
+/// Also requires that each counter of `names` is positive, so that the faults reach the code that they are meant for.
+/// Any change to a node changes what a seed draws, so up to [`MAX_EXTRA_SEEDS`] further ones run while a counter is 0.
+fn run_until_covered(seeds: Range<u64>, names: &[&str], configure: fn(&mut Configuration)) {
+    let mut totals = Counters::default();
+    let extra_seeds = (1_000 * seeds.end..).take(MAX_EXTRA_SEEDS);
+    for seed in seeds.clone().chain(extra_seeds) {
+        if !seeds.contains(&seed) && names.iter().all(|name| totals.get_count(name) > 0) {
+            break;
+        }
+        println!("seed {seed}");
+        let mut configuration = Configuration::draw(seed);
+        configure(&mut configuration);
+        for (name, count) in run_seed(configuration).counters.0 {
+            totals.add_count(name, count);
+        }
+    }
+    for name in names {
+        assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
+    }
+}
+
 fn run_seeds(seeds: Range<u64>) {
     let names = [
         "raft: elections won",
@@ -26,19 +45,7 @@ fn run_seeds(seeds: Range<u64>) {
         "run: objects of chains",
         "fault: object store",
     ];
-    let mut totals = Counters::default();
-    let extra_seeds = (1_000 * seeds.end..).take(MAX_EXTRA_SEEDS);
-    for seed in seeds.clone().chain(extra_seeds) {
-        if !seeds.contains(&seed) && names.iter().all(|name| totals.get_count(name) > 0) {
-            break;
-        }
-        for (name, count) in run_drawn_seed(seed).counters.0 {
-            totals.add_count(name, count);
-        }
-    }
-    for name in names {
-        assert!(totals.get_count(name) > 0, "counter {name:?} is 0 in {totals:#?}");
-    }
+    run_until_covered(seeds, &names, |_| {});
 }
 
 #[test]
@@ -63,40 +70,28 @@ fn a_seed_replays_exactly_on_another_thread() {
 
 #[test]
 fn handovers_to_preferred_leaders_keep_every_invariant() {
-    let mut handover_count = 0;
-    for seed in 26..32 {
-        println!("seed {seed}");
-        let mut configuration = Configuration::draw(seed);
+    run_until_covered(26..32, &["log: handing over to a preferred replica"], |configuration| {
         let chains = configuration.chains.iter_mut().map(|chain| &mut chain.replication);
         for (settings, index) in chains.chain([&mut configuration.aggregator.replication]).zip(1..)
         {
             // A handover then follows 0.5 to 1 s of stability, which fits between the faults.
             (settings.preferred_leader, settings.heartbeat_interval_ms) = (Some(index % 3), 40);
         }
-        let counters = run_seed(configuration).counters;
-        handover_count += counters.get_count("log: handing over to a preferred replica");
-    }
-    assert!(handover_count > 0);
+    });
 }
 
 #[test]
 fn recoveries_from_a_backup_keep_every_invariant() {
-    let reports = Vec::from_iter((32..40).map(|seed| {
-        println!("seed {seed}");
-        run_seed(Configuration { has_recovery: true, ..Configuration::draw(seed) })
-    }));
-    for fault in [
-        "a backlog",
-        "clocks that ran ahead",
-        "hosts that return",
-        "two empty disks",
-        "a disk that returns",
-        "raw copies of every disk",
-        "claims under lost checkpoints",
-    ] {
-        let name = format!("fault: recovery with {fault}");
-        assert!(reports.iter().any(|report| report.counters.get_count(&name) > 0), "no {name}");
-    }
+    let names = [
+        "fault: recovery with a backlog",
+        "fault: recovery with clocks that ran ahead",
+        "fault: recovery with hosts that return",
+        "fault: recovery with two empty disks",
+        "fault: recovery with a disk that returns",
+        "fault: recovery with raw copies of every disk",
+        "fault: recovery with claims under lost checkpoints",
+    ];
+    run_until_covered(32..40, &names, |configuration| configuration.has_recovery = true);
 }
 
 #[test]

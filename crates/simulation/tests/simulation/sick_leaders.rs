@@ -1,10 +1,15 @@
 //! Failures of one machine that must cost no chain its deadline, with no operator action.
 
+use std::time::Duration;
+
 use buttonwood_chain::EpochCadence;
 use buttonwood_messages::chain::{
     CALL_TIMEOUT, ChainService, ClientId, ClientRequest, SubmitOperations,
 };
-use buttonwood_protocol::{Action, ChainId, ClaimMode, GroupId, NodeId, Output};
+use buttonwood_protocol::{
+    Action, ChainId, ClaimMode, GroupId, NodeId, Output, RegistryChange, RegistryVersion, TokenId,
+    TokenListing,
+};
 use buttonwood_runtime::HostLoad;
 use buttonwood_runtime::simulation::{Failure, MachineId, SimulationSettings};
 use buttonwood_simulation::{Cluster, Configuration, Task, Workload};
@@ -120,6 +125,24 @@ fn cut_leader_off_before(
     cluster.run_as_operator("withdrawing", |client| async move {
         client.submit_operations(vec![sign_withdrawal(&client, 1, ClaimMode::Automatic)]).await;
     });
+    cluster.simulation.heal_network();
+    assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
+}
+
+#[test]
+fn a_chain_adopts_a_registry_change_while_its_sequencer_cannot_reach_the_aggregator() {
+    let mut cluster = start_cluster();
+    let leader = cluster.wait_for_leader(GroupId::Chain(SOURCE));
+    cut_links(&mut cluster, &[leader], &list_replicas(GroupId::Aggregator));
+    cluster.run_as_operator("listing a token", |client| async move {
+        let listing = TokenListing::new_indivisible(TokenId { issuer: SOURCE, index: 1 });
+        client.update_registry(RegistryVersion(1), RegistryChange::ListToken(listing)).await;
+    });
+    assert_deadlines_met(&mut cluster, &format!("{leader} without the aggregator"));
+    let receipts = cluster.run_as_operator("withdrawing", |client| async move {
+        client.submit_operations(vec![sign_withdrawal(&client, 1, ClaimMode::Automatic)]).await
+    });
+    assert_eq!(receipts[0].certificate.header.registry_version, RegistryVersion(1));
     cluster.simulation.heal_network();
     assert_eq!(count_credits(&settle_and_check(&mut cluster), DESTINATION), 1);
 }
@@ -301,9 +324,8 @@ fn a_transfer_meets_its_deadline_from_the_moment_that_a_sequencer_loses_the_rela
     }
 }
 
-/// Makes every node wait for a CPU for so long that its host counts as overloaded.
-fn overload_hosts(cluster: &mut Cluster) {
-    let cpu_delay = SECOND / 250;
+/// Makes every node wait `cpu_delay` for a CPU. From 4 ms on, its host counts as overloaded.
+fn overload_hosts(cluster: &mut Cluster, cpu_delay: Duration) {
     for machine in cluster.list_machines(&cluster.list_servers()) {
         cluster.simulation.set_cpu_delay(machine, cpu_delay);
         let load = HostLoad { cpu_delay, cores: 4.0, ..HostLoad::default() };
@@ -315,7 +337,7 @@ fn overload_hosts(cluster: &mut Cluster) {
 fn a_sequencer_on_an_overloaded_host_hands_over_well_within_the_deadline_without_the_relayers() {
     let mut cluster = start_cluster();
     measure_withdrawal_ms(&mut cluster, 1);
-    overload_hosts(&mut cluster);
+    overload_hosts(&mut cluster, SECOND / 250);
     cluster.simulation.run_for(SECOND);
     let group = GroupId::Chain(SOURCE);
     let leader = cluster.wait_for_leader(group);
@@ -325,11 +347,34 @@ fn a_sequencer_on_an_overloaded_host_hands_over_well_within_the_deadline_without
     assert_ne!(cluster.find_leader(group), Some(leader));
 }
 
+/// Expected failure. Delete `should_panic` with the fix.
+#[test]
+#[should_panic(expected = "the credit missed its deadline")]
+fn known_issue_h134_an_overloaded_destination_without_the_relayers_credits_within_the_deadline() {
+    let mut cluster = start_cluster();
+    measure_withdrawal_ms(&mut cluster, 1);
+    overload_hosts(&mut cluster, 15 * SECOND / 1_000);
+    cluster.simulation.run_for(SECOND);
+    let leader = cluster.wait_for_leader(GroupId::Chain(DESTINATION));
+    cut_links(&mut cluster, &[leader], &RELAYERS);
+    let started_at = cluster.simulation.get_elapsed();
+    cluster.run_as_operator("transferring", |client| async move {
+        let withdrawal = sign_withdrawal(&client, 1, ClaimMode::Automatic);
+        let position = client.submit_operations(vec![withdrawal]).await[0].get_exits()[0].position;
+        let build_request = || buttonwood_messages::chain::GetClaim { source: SOURCE, position };
+        while client.retry_call(DESTINATION, build_request()).await.unwrap().is_none() {
+            tokio::time::sleep(SECOND / 10).await;
+        }
+    });
+    let delay = cluster.simulation.get_elapsed() - started_at;
+    assert!(delay < DEADLINE_SECONDS * SECOND, "the credit missed its deadline: it took {delay:?}");
+}
+
 /// The relayers answer in short bursts, to every replica alike.
 #[test]
 fn starved_relayers_move_no_sequencer() {
     let mut cluster = start_cluster();
-    overload_hosts(&mut cluster);
+    overload_hosts(&mut cluster, SECOND / 250);
     let (groups, relayers) = (cluster.list_groups(), cluster.list_machines(&RELAYERS));
     let list_leaders =
         |cluster: &Cluster| Vec::from_iter(groups.iter().map(|it| cluster.find_leader(*it)));
@@ -341,7 +386,7 @@ fn starved_relayers_move_no_sequencer() {
                 measure_withdrawal_ms(&mut cluster, 1);
             }
             let duration_ms = cluster.simulation.draw_random(range_ms);
-            cluster.simulation.run_for(std::time::Duration::from_millis(duration_ms));
+            cluster.simulation.run_for(Duration::from_millis(duration_ms));
             assert_eq!(list_leaders(&cluster), leaders);
         }
     }
@@ -373,7 +418,7 @@ fn starved_gateways_move_no_leader() {
         for (is_paused, range_ms) in [(true, 3_000..=12_000), (false, 2..=60)] {
             gateways.iter().for_each(|gateway| cluster.simulation.set_paused(*gateway, is_paused));
             let duration_ms = cluster.simulation.draw_random(range_ms);
-            cluster.simulation.run_for(std::time::Duration::from_millis(duration_ms));
+            cluster.simulation.run_for(Duration::from_millis(duration_ms));
         }
         assert_eq!(
             cluster.find_leader(GroupId::Aggregator),

@@ -230,6 +230,12 @@ async fn the_python_checker_agrees_on_real_and_mutated_epochs() {
 
     let python = run_python_checker("verify-witnesses", &path, cases.text.as_bytes());
     cases.compare_verdicts(&python);
+    // The mutations must get past decoding and the roots. Each of these causes occurs over 200 times in a run.
+    for cause in
+        ["reached a pruned node", "not included in epoch", "invalid range_start", "below height"]
+    {
+        assert!(cases.count_refusals(cause) > 0, "no mutation was refused with {cause:?}");
+    }
     // `add_upgrade_cases` constructs these. `witness_rules` constructs a violation of each other rule.
     for cause in ["does not upgrade chain", "already has protocol version 2"] {
         assert!(cases.count_refusals(cause) > 0, "no case was refused with {cause:?}");

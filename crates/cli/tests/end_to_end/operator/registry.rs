@@ -84,7 +84,9 @@ async fn pauses_quotas_and_checkers_change_without_a_restart_or_a_failed_transfe
     lower_and_raise_quota(&hosts);
     replace_checkers(&hosts);
     (0..4).for_each(|chain| wait_for_epochs(&hosts, chain));
-    assert!(hosts.run_client("status").expect_json()["claims_per_second"].as_f64().unwrap() > 0.0);
+    wait_until("claims_per_second is above 0", || {
+        hosts.run_client("status").expect_json()["claims_per_second"].as_f64().unwrap() > 0.0
+    });
     load.stop_and_check_balances(&client).await;
 
     process_ids.remove("checker-0");
