@@ -39,8 +39,10 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Faults and invariants for each cause of lost data](testing/faults-for-the-lost-data-causes.md)
 - [Final answers of gateways and chains](testing/final-answers-review.md)
 - [Tests that failed by chance](testing/flaky-tests.md)
+- [Tests that may depend on chance, and expected failures](testing/tests-that-depend-on-chance.md)
 - [Freezing the formats](testing/format-freeze.md)
 - [Fuzzing and differential testing](testing/fuzzing.md)
+- [Independent check of replaced and loosened tests](testing/independent-check-of-replaced-tests.md)
 - [Independent review of the changes since d7550aa](testing/independent-review.md)
 - [The changes of 0.2.0 against their libraries](testing/library-review-0.2.md)
 - [Independent promise check on separate machines](testing/promise-check-hosts.md)
