@@ -12,3 +12,5 @@ After a slow upload, a small read measures the latency: smaller objects do not h
 **Cost.** On a link that honest chains saturate, the busiest are missing instead of every chain being late.
 
 **Test.** The tests in `upload_limit.rs`, `a_chain_beyond_its_share_of_the_link_does_not_hold_the_cut_back`, and `isolation/log_flood_ages_archive_cut.py`. The simulated store has no bandwidth.
+
+On three cores the flood reached only 5 MB/s, so the script now limits the link to 3 MB/s. In one run each, the oldest cut was 11.4 s old before the fix, and 2.2 s after it.
