@@ -254,10 +254,11 @@ mod tests {
                 ChainRequest::GetPolicyHolds(_) => {
                     Ok(ChainReply::GetPolicyHolds(vec![self.hold.clone()]))
                 }
-                _ => {
-                    let page = CursorPage { items: vec![Position(0)], next: None };
+                ChainRequest::FilterUnclaimed(call) => {
+                    let page = CursorPage { items: call.positions, next: None };
                     self.build_reply(Fault::DestinationRead, ChainReply::FilterUnclaimed(page))
                 }
+                request => panic!("a survey does not send {request:?}"),
             };
             ready(reply).boxed()
         }
