@@ -1,5 +1,8 @@
 //! `transfer`: pays wallets on the same chain or on others, and waits for settlement.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use buttonwood_client::{
     ApiError, ClaimWait, Client, DESTINATION_TIMEOUT, ErrorCode, OutputStatus, RetryPolicy,
     TransferStatus,
@@ -13,12 +16,16 @@ use buttonwood_protocol::{
 use clap::{ArgGroup, Args};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::failure::Failure;
 use crate::payout::{PayoutArguments, run_payout};
 use crate::signer::{ActionOutcome, Signer, SignerArguments};
 use crate::views::{add_amount, describe_reference};
+
+/// Between the reads that show what an unsettled output waits for.
+const STATUS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("payments").required(true).args(["to", "output", "file"])))]
@@ -154,13 +161,15 @@ pub async fn follow_payments(
         receipt.get_exits().iter().any(|exit| exit.payment.claim_mode == ClaimMode::Manual);
     let result = match is_manual || no_wait {
         true => Ok(()),
-        false => settle_outputs(&signer.client, &receipt, &mut outputs, is_reported).await,
+        false => settle_outputs(signer, transfer_id, &receipt, &mut outputs, is_reported).await,
     };
     let unknown_indexes = Vec::from_iter(
         (0..outputs.len()).filter(|index| !is_reported && is_pending(&outputs[*index])),
     );
     let returns = Vec::from_iter(outputs.iter().filter_map(OutputStatus::get_return).cloned());
     let output_count = outputs.len();
+    let pending = outputs.iter().zip(receipt.get_exits()).filter(|(output, _)| is_pending(output));
+    let pending_destinations = BTreeSet::from_iter(pending.map(|(_, exit)| exit.destination));
     let mut report = signer.describe_submission(transfer_id, receipt, outputs);
     for index in unknown_indexes {
         report["outputs"][index]["waiting_for"] = json!(
@@ -176,7 +185,14 @@ pub async fn follow_payments(
         let failure = Failure::from(ApiError::from_return(first.clone()));
         return Err(failure.with_partial_report(report).with_note(note));
     };
-    Err(Failure::from(error).into_retriable().with_partial_report(report).with_note(format!(
+    let mut failure = Failure::from(error).into_retriable().with_partial_report(report);
+    let client = signer.client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
+    let registry = client.fetch_latest_registry().await.unwrap_or(registry);
+    for destination in pending_destinations.into_iter().filter(|it| client.is_chain_paused(*it)) {
+        let state = if registry.is_chain_closed(destination) { "closed" } else { "paused" };
+        failure = failure.with_note(format!("the operator has {state} chain {destination}"));
+    }
+    Err(failure.with_note(format!(
         "the sender is debited and the exits stay claimable, so do not repeat the command except \
          with --id {transfer_id}"
     )))
@@ -215,22 +231,48 @@ fn is_pending(output: &OutputStatus) -> bool {
 /// Settles each output that is not external, independently of the others. Unless `outputs` are
 /// what the destinations have reported, no relayer may be delivering them, so it claims them all.
 async fn settle_outputs(
-    client: &Client,
+    signer: &Signer,
+    transfer_id: TransferId,
     receipt: &OperationReceipt,
     outputs: &mut [OutputStatus],
     is_reported: bool,
 ) -> Result<(), ApiError> {
+    let (client, latest) = (&signer.client, &watch::Sender::new(outputs.to_vec()));
+    // A destination may change its policy during the wait.
+    let poll_statuses = async {
+        loop {
+            tokio::time::sleep(STATUS_INTERVAL).await;
+            if let Some(outputs) = fetch_outputs(signer, transfer_id, receipt.get_exits()).await {
+                latest.send_replace(outputs);
+            }
+        }
+    };
     let pending = outputs
         .iter_mut()
         .zip(receipt.get_exits())
         .enumerate()
         .filter(|(_, (output, _))| is_pending(output));
     let settlements = pending.map(|(index, (output, exit))| async move {
-        *output = OutputStatus::from_claim(match output.needs_own_claim() || !is_reported {
-            true => client.claim_output(receipt, index).await,
-            false => client.wait_for_credit(exit).await,
-        })?;
+        let wait_for_hold = async {
+            let mut statuses = latest.subscribe();
+            statuses
+                .wait_for(|outputs| outputs[index].needs_own_claim() || !is_reported)
+                .await
+                .ok();
+        };
+        let result = tokio::select! {
+            biased;
+            () = wait_for_hold => client.claim_output(receipt, index).await,
+            result = client.wait_for_credit(exit) => result,
+        };
+        *output = latest.borrow()[index].clone();
+        if !output.get_stage().is_resolved() {
+            *output = OutputStatus::from_claim(result)?;
+        }
         Ok(())
     });
-    join_all(settlements).await.into_iter().collect()
+    tokio::select! {
+        results = join_all(settlements) => results.into_iter().collect(),
+        result = poll_statuses => result,
+    }
 }

@@ -67,7 +67,7 @@ fn apply_policy(
 
 impl Client {
     /// Fails with `REFUSED_BY_POLICY` if the destination of an automatic output blocks `source` or
-    /// refuses its token, with `INVALID_DESTINATION` if it is closed or draining, and with the read's
+    /// refuses its token, or if an output is returnable and `source` is draining, with `INVALID_DESTINATION` if it is closed or draining, and with the read's
     /// error if its policy cannot be read.
     pub async fn check_destinations<'a>(
         &self,
@@ -97,7 +97,11 @@ impl Client {
         outputs: impl IntoIterator<Item = &'a Output>,
     ) -> Refusals {
         let mut tokens_by_destination = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut returnable_keys = BTreeSet::new();
         for output in outputs {
+            if output.destination != source && output.terms.is_returnable() {
+                returnable_keys.insert((output.destination, output.token));
+            }
             if output.destination != source && output.claim_mode == ClaimMode::Automatic {
                 tokens_by_destination.entry(output.destination).or_default().insert(output.token);
             }
@@ -107,7 +111,25 @@ impl Client {
                 tokens.iter().map(|token| ((destination, *token), error.clone())).collect()
             })
         });
-        checks.buffer_unordered(MAX_CONCURRENT_DESTINATIONS).concat().await
+        let mut refusals = checks.buffer_unordered(MAX_CONCURRENT_DESTINATIONS).concat().await;
+        if !returnable_keys.is_empty()
+            && let Err(error) = self.check_source_takes_returns(source).await
+        {
+            for key in returnable_keys {
+                refusals.entry(key).or_insert_with(|| error.clone());
+            }
+        }
+        refusals
+    }
+
+    async fn check_source_takes_returns(&self, source: ChainId) -> Result<(), ApiError> {
+        // The operator may have ended the draining.
+        match self.get_registry().is_chain_draining(source)
+            && self.fetch_latest_registry().await?.is_chain_draining(source)
+        {
+            true => Err(OperationError::DrainingSource(source).into()),
+            false => Ok(()),
+        }
     }
 
     /// An error applies to all `tokens`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use buttonwood_api::field::{check_length, encode_field};
-use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus};
+use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
@@ -181,8 +181,18 @@ impl Client {
         &self,
         query: TransferQuery,
     ) -> Result<TransferStatus, ApiError> {
+        self.read_transfer_status(query, false).await
+    }
+
+    /// With `allow_partial`, an output whose destination does not answer is `UnansweredDestination`.
+    pub(crate) async fn read_transfer_status(
+        &self,
+        query: TransferQuery,
+        allow_partial: bool,
+    ) -> Result<TransferStatus, ApiError> {
         let call = self.caller.call(Some(query.source), |server| async move {
-            let response = server.stub.get_transfer_status(query.into()).await?;
+            let request = proto::GetTransferStatusRequest { allow_partial, ..query.into() };
+            let response = server.stub.get_transfer_status(request).await?;
             let status = accept_field(response.into_owned().try_into())?;
             self.verify_status(&server, query, &status).await.map(|()| status)
         });

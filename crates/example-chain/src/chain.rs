@@ -3,16 +3,16 @@
 //! An epoch's input is durable before its header is signed, and the header follows from the inputs
 //! alone. So a restart signs the same header again, and never another one for that height.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use buttonwood_client::{Client, HubClient, MAX_HUB_PAYLOAD_BYTES, RetryPolicy};
 use buttonwood_protocol::{
     Amount, Certificate, ChainId, ChainState, CheckpointCache, ClaimBundle, EpochHeader,
-    EpochInput, ExecutedEpoch, Height, NoSource, OutflowLimit, OutflowTracker, Position, Registry,
-    SecretKey, TokenId, TransferId, VerifiedClaims, Withdrawal, Witness, decode, encode,
-    measure_encoding, merge_claims,
+    EpochInput, ExecutedEpoch, Height, NoSource, OutflowLimit, OutflowTracker, PaymentTerms,
+    Position, Registry, SecretKey, TokenId, TransferId, VerifiedClaims, Withdrawal, Witness,
+    decode, encode, measure_encoding, merge_claims,
 };
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -25,6 +25,8 @@ const MAX_EPOCH_CREDITS: usize = 16_000;
 /// A key rotation adds up to this to a witness for each of its checkpoints.
 const MAX_RETIREMENT_PROOF_BYTES: usize = 4 + 64 * 32;
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RETURNS_PER_BUNDLE: usize = 1_000;
+const MAX_RETURN_BUNDLES_PER_EPOCH: usize = 32;
 
 pub struct Chain {
     client: Client,
@@ -37,6 +39,9 @@ pub struct Chain {
     cursors: BTreeMap<ChainId, Position>,
     /// The claim proof of each withdrawal.
     proofs: BTreeMap<TransferId, ClaimBundle>,
+    /// The claim proofs of the returns for which this process has no credit, the newest first. A return
+    /// has the transfer id that its sender chose, so it must not replace one of `proofs`.
+    pending_returns: VecDeque<ClaimBundle>,
 }
 
 /// Returns the next bundles of `source`, up to an epoch's limits, `SOURCE_TIMEOUT` or an error.
@@ -75,6 +80,7 @@ impl Chain {
             first_header,
             cursors: BTreeMap::new(),
             proofs: BTreeMap::new(),
+            pending_returns: VecDeque::new(),
         })
     }
 
@@ -86,7 +92,8 @@ impl Chain {
         Ok(self.state.balances.get_balance(token, &NoSource)?)
     }
 
-    /// Certifies one epoch, which credits the incoming exits that the sources have now.
+    /// Certifies one epoch, which credits the incoming exits that the sources have now, and
+    /// delivers the returns of expired ones.
     pub async fn credit_incoming_exits(&mut self) -> Result<()> {
         let _lock = self.journal.acquire_lock()?;
         self.certify_pending().await?;
@@ -123,7 +130,26 @@ impl Chain {
         while !self.seal_epoch(claims.clone(), Vec::new()).await? {
             claims.truncate(claims.len() / 2);
         }
+        self.deliver_returns(&client).await;
         Ok(())
+    }
+
+    /// No relayer can reach this chain, so it claims its returns itself. A claim is safe to repeat.
+    async fn deliver_returns(&mut self, client: &Client) {
+        let bundle_count = self.pending_returns.len().min(MAX_RETURN_BUNDLES_PER_EPOCH);
+        let mut claims = JoinSet::new();
+        for mut bundle in Vec::from_iter(self.pending_returns.drain(..bundle_count)) {
+            let sequence = bundle.inclusion.get_checkpoint().sequence;
+            if let Ok(proof) = self.hub.get_retirement_proof(sequence).await {
+                bundle.inclusion.retirement_proof = proof;
+            }
+            let client = client.clone();
+            claims.spawn(async move {
+                let results = client.claim(&bundle).await;
+                (!results.is_ok_and(|results| results.iter().all(Result::is_ok))).then_some(bundle)
+            });
+        }
+        self.pending_returns.extend(claims.join_all().await.into_iter().flatten());
     }
 
     /// Pays `withdrawal` unless its transfer id has been paid, and returns its claim proof.
@@ -202,6 +228,8 @@ impl Chain {
         if measure_encoding(&witness) + proof_bytes > MAX_HUB_PAYLOAD_BYTES {
             self.state = ChainState::open(self.first_header.clone(), Vec::new())
                 .expect("`new` has opened it");
+            // The replay lists them again.
+            self.pending_returns.clear();
             return self.certify_pending().await.map(|()| false);
         }
         self.journal.write_record(&format!("input-{height}"), &encode_input(&witness.input))?;
@@ -249,9 +277,18 @@ impl Chain {
         };
         ensure!(certificate.header == epoch.header, "record {name} does not match its input");
         self.cursors.extend(epoch.credits.iter().map(|exit| (exit.source, exit.position.next())));
+        let build_proof =
+            |indexes: &[u64]| ClaimBundle::from_epoch(&epoch, &certificate.inclusion, indexes);
+        let mut return_indexes = BTreeMap::<ChainId, Vec<u64>>::new();
         for (index, exit) in (0..).zip(&epoch.exits) {
-            let proof = ClaimBundle::from_epoch(&epoch, &certificate.inclusion, &[index]);
-            self.proofs.insert(exit.payment.transfer_id, proof);
+            if let PaymentTerms::Return { .. } = exit.payment.terms {
+                return_indexes.entry(exit.destination).or_default().push(index);
+            } else {
+                self.proofs.insert(exit.payment.transfer_id, build_proof(&[index]));
+            }
+        }
+        for indexes in return_indexes.values().flat_map(|it| it.chunks(MAX_RETURNS_PER_BUNDLE)) {
+            self.pending_returns.push_front(build_proof(indexes));
         }
         Ok(())
     }

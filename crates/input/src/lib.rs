@@ -6,6 +6,7 @@
 mod amount;
 mod chunks;
 mod entry;
+mod formulas;
 mod number;
 mod payer;
 mod sheet;
@@ -19,6 +20,7 @@ pub use amount::{
 use buttonwood_messages::{ApiError, ErrorCode};
 pub use chunks::{Chunk, ChunkReader};
 pub use entry::{AmountUnit, Entry, EntryOptions, EntryParser};
+pub use formulas::{escape_inner_formulas, unescape_inner_formulas};
 pub use number::DecimalSeparator;
 pub use payer::{
     ColumnError, RESULT_COLUMNS, find_invoice_column, find_reference_column, parse_reference_cell,

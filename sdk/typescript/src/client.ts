@@ -10,6 +10,7 @@ import {
   type CallOptions,
   type Service,
 } from "./caller.js";
+import { ConfirmationQueue } from "./confirmation-queue.js";
 import { fetchOutcome, generateAnswerNonce } from "./confirmation.js";
 import { CreditQueue } from "./credit-queue.js";
 import { DestinationChecker } from "./destinations.js";
@@ -137,6 +138,7 @@ export class Client {
   readonly #epochReader: EpochReader;
   readonly #destinationChecker: DestinationChecker;
   readonly #signingTimes = new SigningTimes();
+  readonly #confirmationQueues = new Map<number, ConfirmationQueue>();
   readonly #submitQueues = new Map<Service, Map<number, SubmitQueue>>();
   readonly #creditQueues = new Map<Service, CreditQueue>();
 
@@ -346,21 +348,30 @@ export class Client {
         verifyOperationReceipt(registry, receipt, signed),
       );
     };
-    // After a server has reported a final error, each attempt asks for the chain's signature.
-    let reported: ButtonwoodError | undefined;
     let refuseUntilMs: bigint | undefined;
-    const { transferId, validUntilMs } = signed.operation;
-    const outcome = await this.#caller.call(async (service, signal, timeoutMs) => {
-      try {
-        if (!reported) return await submitOnce(service, signal, timeoutMs);
-      } catch (error) {
-        const classified = classifyAttemptError(error, "the server");
-        if (classified.retriable) throw error;
-        reported = classified;
-      }
-      refuseUntilMs ??= await this.#chooseRefuseUntilMs(service, validUntilMs);
-      return fetchOutcome(service, this.#verifier, { encoded, refuseUntilMs }, reported, signal);
-    }, options);
+    const { chain, transferId, validUntilMs } = signed.operation;
+    let outcome = await this.#caller.call(
+      (service, signal, timeoutMs) =>
+        submitOnce(service, signal, timeoutMs).catch((error: unknown) => {
+          const classified = classifyAttemptError(error, "the server");
+          if (classified.retriable) throw error;
+          return classified;
+        }),
+      options,
+    );
+    if (outcome instanceof ButtonwoodError) {
+      // After a server has reported a final error, each attempt asks for the chain's signature.
+      const reported = outcome;
+      const confirm = () =>
+        this.#caller.call(async (service, signal) => {
+          refuseUntilMs ??= await this.#chooseRefuseUntilMs(service, validUntilMs);
+          const request = { encoded, refuseUntilMs };
+          return fetchOutcome(service, this.#verifier, request, reported, signal);
+        }, options);
+      const queue = this.#confirmationQueues.get(chain) ?? new ConfirmationQueue();
+      this.#confirmationQueues.set(chain, queue);
+      outcome = await queue.runConfirmation(confirm, options?.signal);
+    }
     if (outcome instanceof ButtonwoodError) {
       // Checkpoint time may have stepped forward since the operation was signed.
       if (outcome.code === "EXPIRED") this.#verifier.discardClockReading();
@@ -573,7 +584,10 @@ export class Client {
       },
       (registry, { encoded, isReturned }) => {
         const verify = isReturned ? verifyReturnReceipt : verifyClaimReceipt;
-        return verifyReceiptOf(registry, { source, position }, encoded, verify);
+        const receipt = verifyReceiptOf(registry, { source, position }, encoded, verify);
+        // The source credits a refund under the position of the exit that it refunds.
+        checkProof(receipt.exit.destination !== source, "the credit is that of the exit's refund");
+        return receipt;
       },
       options,
     );

@@ -48,8 +48,24 @@ export class DestinationChecker {
       this.#checkDestination(source, destination, [...tokens], options).catch(requireSdkError),
     );
     const refusals = await Promise.all(checks);
+    const hasReturnableOutput = action.outputs.some(
+      ({ returnable, lifetimeSeconds }) => returnable === true || lifetimeSeconds !== undefined,
+    );
+    if (hasReturnableOutput) {
+      refusals.push(await this.#checkSource(source, options).catch(requireSdkError));
+    }
     options.signal?.throwIfAborted();
     return refusals.find((refusal) => refusal !== undefined);
+  }
+
+  async #checkSource(source: number, options: CallOptions): Promise<ButtonwoodError | undefined> {
+    const { registry } = this.#verifier;
+    // The operator may have ended the draining.
+    if (registry.isChainDraining(source)) await this.fetchLatestRegistry(options);
+    const reason = `chain ${source} is draining, so it sends no returnable payment`;
+    return registry.isChainDraining(source)
+      ? new ButtonwoodError("REFUSED_BY_POLICY", reason)
+      : undefined;
   }
 
   async #checkDestination(

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::Path;
 
 use buttonwood_client::payout::{PaymentOutcome, PaymentStatus, PayoutFile};
-use buttonwood_input::RESULT_COLUMNS;
+use buttonwood_input::{RESULT_COLUMNS, escape_inner_formulas};
 
 use crate::failure::{Failure, IoContext};
 use crate::output::{OutputFile, escape_cell};
@@ -33,7 +33,8 @@ pub fn write_results(
         let mut write_row = |number: &str, cells: &csv::StringRecord, result: [&str; 6]| {
             let cells = (0..header.len()).map(|index| cells.get(index).unwrap_or_default());
             for cell in [number].into_iter().chain(cells).chain(result) {
-                writer.write_field(escape_cell(cell).as_bytes())?;
+                let cell = escape_cell(cell);
+                writer.write_field(&*escape_inner_formulas(&cell, file.get_delimiter()))?;
             }
             writer.write_record(None::<&[u8]>)
         };

@@ -13,6 +13,7 @@ use buttonwood_runtime::Host;
 use quick_xml::escape::escape;
 use ring::digest::{SHA256, digest};
 
+use super::period::format_local_time;
 use super::{StatementContext, StatementWriter, WRITE_ACTION};
 use crate::failure::{Failure, IoContext};
 use crate::output::format_precise_time;
@@ -99,7 +100,8 @@ impl Account {
         let id = derive_identifier(&encode(&(key, statement.from_ms, statement.to_ms)));
         // The schema's period includes its end.
         let last_ms = statement.to_ms.saturating_sub(1).max(statement.from_ms);
-        let [from, to] = [statement.from_ms, last_ms].map(format_precise_time);
+        let [from, to] =
+            [statement.from_ms, last_ms].map(|it| format_local_time(it, context.utc_offset));
         let proxy = scope.wallet.map(|wallet| format!("<Prxy><Id>{wallet}</Id></Prxy>"));
         let StatementBalance { debit_count, credit_count, .. } = *balance;
         Ok(format!(
@@ -119,6 +121,7 @@ impl Account {
 
     fn add_entry(
         &mut self,
+        context: StatementContext,
         StatementLine { entry, side, .. }: &StatementLine,
         id: &str,
     ) -> Result<(), Failure> {
@@ -128,7 +131,10 @@ impl Account {
             Side::Credit => ('C', "CRDT"),
         };
         let format_account = |chain: ChainId, wallet: Address| {
-            format!("<Id><Othr><Id>Chain {chain}</Id></Othr></Id><Prxy><Id>{wallet}</Id></Prxy>")
+            let id = derive_identifier(&encode(&(context.registry.get_network(), chain, wallet)));
+            format!(
+                "<Id><Othr><Id>{id}</Id></Othr></Id><Nm>Chain {chain}</Nm><Prxy><Id>{wallet}</Id></Prxy>"
+            )
         };
         let remittance = entry.reference.map(|reference| {
             format!("<RmtInf><Ustrd>{}</Ustrd></RmtInf>", escape(reference.as_str()))
@@ -147,7 +153,7 @@ impl Account {
              <NtryDtls><TxDtls><Refs><EndToEndId>{transfer_id}</EndToEndId></Refs>\
              <RltdPties><DbtrAcct>{debtor}</DbtrAcct><CdtrAcct>{creditor}</CdtrAcct></RltdPties>\
              {remittance}{return_information}</TxDtls></NtryDtls></Ntry>",
-            time = format_precise_time(entry.booked_at_ms),
+            time = format_local_time(entry.booked_at_ms, context.utc_offset),
             kind = get_kind_name(entry.kind),
             transfer_id = entry.transfer_id,
             remittance = remittance.unwrap_or_default(),
@@ -207,7 +213,7 @@ impl<W: Write> StatementWriter for CamtWriter<'_, W> {
         let account = self.accounts.get_mut(&Some(line.entry.token));
         let account = account.expect("the reader has found the line's token among the balances");
         let previous_bytes = account.buffer.len();
-        account.add_entry(line, &self.context.format_entry_id(&line.entry))?;
+        account.add_entry(self.context, line, &self.context.format_entry_id(&line.entry))?;
         self.buffered_bytes += account.buffer.len() - previous_bytes;
         if self.buffered_bytes >= MAX_BUFFERED_BYTES {
             self.spool_buffers().with_action(WRITE_ACTION)?;

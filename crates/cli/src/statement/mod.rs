@@ -16,11 +16,12 @@ use buttonwood_client::statement::{
 use buttonwood_input::parse_token;
 use buttonwood_protocol::{Address, ChainId, Height, Registry, encode};
 use buttonwood_runtime::Host;
+use chrono::FixedOffset;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 
 use self::camt::CamtWriter;
-use self::period::{check_period, parse_time};
+use self::period::{PeriodBound, check_period, parse_time};
 use self::table::{CsvWriter, JsonWriter, describe_statement};
 use crate::arguments::{GlobalOptions, parse_address};
 use crate::connection::{confirm_registry, connect};
@@ -42,10 +43,10 @@ pub struct StatementArguments {
     /// The start of the period: a date, which means 00:00 UTC, or a time with its offset, such as
     /// 2027-01-31T00:00:00+01:00 [default: the genesis]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    from: Option<u64>,
+    from: Option<PeriodBound>,
     /// The end of the period, which is not part of it [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    to: Option<u64>,
+    to: Option<PeriodBound>,
     /// Only this token, as a symbol or ISSUER:INDEX
     #[arg(long)]
     token: Option<String>,
@@ -76,6 +77,8 @@ struct StatementContext<'a> {
     statement: &'a Statement,
     registry: &'a Registry,
     first_recovery_cut_ms: Option<u64>,
+    /// That of `--from`, or else of `--to`.
+    utc_offset: Option<FixedOffset>,
 }
 
 impl StatementContext<'_> {
@@ -131,6 +134,8 @@ pub async fn run_command(
     if base_units && format != Format::Camt053 {
         return refuse("--base-units needs --format camt053; the other formats have both units");
     }
+    let utc_offset = from.or(to).map(|bound| bound.utc_offset);
+    let [from, to] = [from, to].map(|bound| Some(bound?.time_ms));
     check_period(from, to, options.get_timeout())?;
     let output = output_file.as_deref().map(OutputFile::create).transpose()?;
     let client = &connect(options).await?;
@@ -151,7 +156,8 @@ pub async fn run_command(
     }
     let statement = &reader.get_statement().clone();
     let first_recovery_cut_ms = reader.get_first_recovery_cut_ms();
-    let context = StatementContext { chain, scope, statement, registry, first_recovery_cut_ms };
+    let context =
+        StatementContext { chain, scope, statement, registry, first_recovery_cut_ms, utc_offset };
 
     let mut file = match &output {
         Some(output) => output.get_file().try_clone().with_action(WRITE_ACTION)?,

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use buttonwood_client::statement::{Side, StatementLine};
+use buttonwood_input::escape_inner_formulas;
 use buttonwood_input::format_decimal;
 use buttonwood_protocol::{Amount, Height, Reference, TokenId};
 use serde_json::{Value, json};
@@ -124,16 +125,6 @@ pub fn describe_statement(context: StatementContext) -> Value {
     })
 }
 
-/// A spreadsheet whose delimiter is the semicolon starts a cell after each one, whatever the quotes are.
-fn escape_parts(text: &str) -> String {
-    let parts =
-        text.split(';').enumerate().map(|(index, part)| match part.trim_start().starts_with('"') {
-            true if index > 0 => format!("'{part}").into(),
-            _ => escape_cell(part),
-        });
-    Vec::from_iter(parts).join(";")
-}
-
 /// Writes a row for each token's opening balance, each line, and each token's closing balance.
 pub struct CsvWriter<'a, W: Write> {
     context: StatementContext<'a>,
@@ -156,7 +147,7 @@ impl<'a, W: Write> CsvWriter<'a, W> {
         let written = row.iter().try_for_each(|cell| match cell {
             Value::Null => self.writer.write_field(""),
             Value::String(text) if text.contains(';') => {
-                self.writer.write_field(escape_parts(text))
+                self.writer.write_field(&*escape_inner_formulas(&escape_cell(text), b','))
             }
             Value::String(text) => self.writer.write_field(&*escape_cell(text)),
             number => self.writer.write_field(number.to_string()),

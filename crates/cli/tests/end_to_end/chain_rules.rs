@@ -89,29 +89,34 @@ async fn a_payout_above_the_capacity_pays_every_row_as_the_limit_refills() {
 }
 
 #[tokio::test]
-async fn a_row_above_the_capacity_refuses_its_payout_before_any_payment() {
+async fn a_row_above_the_capacity_fails_the_dry_run_and_stops_no_other_row() {
     let network = Network::start().await;
     let set_capacity = |capacity: u32| {
         let limit = format!("--capacity {capacity}base --refill-per-second 100base");
         run_operator(&network, &format!("operator set-outflow-limit 0 0:0 {limit}")).expect_json();
     };
     let bob = network.bob.get_address();
-    let rows = format!("1,{bob},0:0,100base\n1,{bob},0:0,101base\n0,{bob},0:0,500base\n");
+    // The large row precedes the other row of its batch.
+    let first = buttonwood_protocol::Address(std::array::from_fn(|index| u8::from(index == 19)));
+    let rows = format!("1,{bob},0:0,100base\n1,{first},0:0,101base\n0,{bob},0:0,500base\n");
     let file = network.directory.path().join("payout.csv");
     std::fs::write(file, format!("destination,to,token,amount\n{rows}")).unwrap();
     let payout = "transfer --key alice.key --chain 0 --file payout.csv";
     set_capacity(100);
-    for option in [" --dry-run", ""] {
-        let outcome = network.run(&format!("{payout}{option}"));
-        let report = outcome.expect_error(3, "OUTFLOW_LIMIT_EXCEEDED", "split that row");
-        assert_eq!(report["unpaid_count"], 3);
-        let errors = report["errors"].as_array().unwrap();
-        assert_eq!(Vec::from_iter(errors.iter().map(|error| &error["row"])), [3]);
-    }
+    let outcome = network.run(&format!("{payout} --dry-run"));
+    let report = outcome.expect_error(3, "OUTFLOW_LIMIT_EXCEEDED", "split that row");
+    assert_eq!(report["unpaid_count"], 3);
+    let errors = report["errors"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(errors.iter().map(|error| &error["row"])), [3]);
     network.check_balances(0, 0).await;
+    for _ in 0..2 {
+        let report = network.run(payout).expect_error(4, "OUTFLOW_LIMIT_EXCEEDED", "capacity");
+        assert_eq!(report["settled_count"], 2);
+        network.check_balances(600, 100).await;
+    }
     set_capacity(101);
-    network.run(payout).expect_json();
-    network.check_balances(701, 201).await;
+    let report = network.run(payout).expect_json();
+    assert_eq!([&report["paid_earlier_count"], &report["settled_count"]], [2, 3]);
 }
 
 #[tokio::test]

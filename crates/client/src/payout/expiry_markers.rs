@@ -19,10 +19,12 @@ use buttonwood_protocol::{
 };
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use super::Payout;
 use super::name_record::NameRecord;
 use super::plan::{Batch, MAX_BATCH_ROWS};
+use super::signing_window::SigningWindow;
 use crate::failure::Failure;
 use crate::signing::sign_operation;
 use crate::{Client, DEFAULT_OPERATION_LIFETIME};
@@ -51,13 +53,14 @@ pub(super) struct RunMarkers {
     log: SigningLog,
     /// By period, the result of the run's one call of [`Payout::record_period`].
     results: Mutex<BTreeMap<u64, Arc<MarkerResult>>>,
+    window: SigningWindow,
 }
 
 type MarkerResult = OnceCell<Result<usize, ApiError>>;
 
 impl RunMarkers {
-    pub fn new(log: SigningLog) -> Self {
-        Self { log, results: Mutex::default() }
+    pub fn new(log: SigningLog, max_pending_signings: usize) -> Self {
+        Self { log, results: Mutex::default(), window: SigningWindow::new(max_pending_signings) }
     }
 }
 
@@ -76,6 +79,7 @@ impl Payout {
         markers: &RunMarkers,
     ) -> Result<SignedOperation, ApiError> {
         let (Self { client, plan, .. }, transfer_id) = (self, part.transfer_id);
+        let permit = markers.window.acquire_permit().await;
         let default_ms = client.compute_valid_until_ms(ROW_LIFETIME).await?;
         let max_ms = client.compute_valid_until_ms(2 * DEFAULT_OPERATION_LIFETIME).await?;
         let valid_until_ms =
@@ -92,7 +96,10 @@ impl Payout {
             SigningLog::Record(record) => Some(self.build_guard(record)),
         };
         let operation = Operation { chain, transfer_id, valid_until_ms, action, guard };
-        sign_operation(&*self.wallet, client.get_network_id(), operation).await
+        let started_at = Instant::now();
+        let signed = sign_operation(&*self.wallet, client.get_network_id(), operation).await?;
+        markers.window.release_permit(permit, started_at.elapsed());
+        Ok(signed)
     }
 
     /// Records that signings may expire in `period`, and returns their most rows.

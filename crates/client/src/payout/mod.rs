@@ -32,6 +32,7 @@
 //! A program that has no file builds each [`PayoutRow`] from an [`Output`].
 
 mod error;
+mod error_scope;
 mod expiry_markers;
 mod file;
 mod guards;
@@ -45,6 +46,7 @@ mod record_run;
 mod record_start;
 mod run;
 mod settlement;
+mod signing_window;
 mod submission;
 
 use std::collections::BTreeMap;
@@ -73,8 +75,8 @@ pub struct PayoutRow<'a> {
     /// Its destination may be the source chain. Its claim mode must be automatic, and
     /// [`PayoutOptions::terms`] sets its terms. Payments with different references are different.
     pub payment: Output,
-    /// Tells equal payments apart, so that each keeps its outcome when the rows are reordered. It
-    /// changes no transfer id.
+    /// Tells equal payments with equal invoices apart, so that each keeps its outcome when the rows are
+    /// reordered. It changes no transfer id.
     pub label: &'a str,
     /// Empty for none. A name that has paid other invoices refuses the payout. It is not published.
     pub invoice: &'a str,

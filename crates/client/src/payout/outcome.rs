@@ -119,10 +119,19 @@ impl Outcomes {
     }
 
     /// Returns the offsets in `batch` of its first consecutive unpaid payments. Only a recovery
-    /// leaves a paid one after them.
+    /// or a refused row leaves a paid one after them.
     pub fn find_unpaid_offsets(&self, batch: &Batch) -> Option<Range<usize>> {
+        self.find_unpaid_offsets_from(batch, 0)
+    }
+
+    /// [`Self::find_unpaid_offsets`] among the payments from `min_offset` on.
+    pub fn find_unpaid_offsets_from(
+        &self,
+        batch: &Batch,
+        min_offset: usize,
+    ) -> Option<Range<usize>> {
         let outcomes = &self.lock()[batch.range.clone()];
-        let start = outcomes.iter().position(|outcome| !outcome.is_paid())?;
+        let start = (min_offset..outcomes.len()).find(|offset| !outcomes[*offset].is_paid())?;
         Some(start..start + outcomes[start..].iter().take_while(|it| !it.is_paid()).count())
     }
 

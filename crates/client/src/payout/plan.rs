@@ -17,6 +17,7 @@ use buttonwood_protocol::{
 };
 use sha2::{Digest, Sha256};
 
+use super::invoices::normalize_invoice;
 use super::{PayoutName, PayoutRow};
 
 /// A change makes unfinished payouts conflict.
@@ -118,7 +119,11 @@ impl Plan {
         let get_key =
             |row: &Output| (row.destination, row.token, row.recipient, row.amount, row.reference);
         let mut row_indexes = Vec::from_iter(0..rows.len());
-        row_indexes.sort_by_key(|&index| (get_key(&rows[index].payment), rows[index].label));
+        // The invoice precedes the label, which has the cells that may change between runs.
+        let invoices = Vec::from_iter(rows.iter().map(|row| normalize_invoice(row.invoice)));
+        row_indexes.sort_by_key(|&index| {
+            (get_key(&rows[index].payment), &invoices[index], rows[index].label)
+        });
         let payments = Vec::from_iter(row_indexes.iter().map(|&index| rows[index].payment));
         let digest = hash_payments(payments.iter().copied());
         let base_digest = match payments.iter().any(|row| row.reference.is_some()) {
@@ -331,6 +336,19 @@ mod tests {
         assert_eq!(std::collections::BTreeSet::from_iter(ids.iter().chain(&other_ids)).len(), 6);
         // A change of the derivation would pay every unfinished payout again.
         assert_eq!(derive_first_guard_id("a").to_string(), "e8e005a8b3aa84e75e2503cd66c185f1");
+    }
+
+    #[test]
+    fn equal_payments_keep_their_invoices_whatever_their_labels_are() {
+        let Plan { name, payments, totals, .. } = build_plan("a", &[(1, 0, 5); 3]);
+        for labels in [["", "", ""], ["paid", "", ""], ["a", "c", "b"], ["c", "b", "a"]] {
+            let rows = ["A-2", "'=A-1", "A-3"].into_iter().zip(labels);
+            let rows =
+                rows.map(|(invoice, label)| PayoutRow { payment: payments[0], label, invoice });
+            let (rows, payer) = (Vec::from_iter(rows), (ChainId(0), Address([1; 20])));
+            let plan = Plan::new(name.clone(), payer, &rows, totals.clone());
+            assert_eq!(plan.row_indexes, [1, 0, 2], "{labels:?}");
+        }
     }
 
     /// With no conflict two concurrent runs both pay, and with several both can lose.

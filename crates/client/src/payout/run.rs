@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use buttonwood_input::{format_amount, format_token};
+use buttonwood_messages::listing::MAX_PAGE_ITEMS;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Amount, ChainId, Output, RegistryVersion, TokenId};
+use buttonwood_protocol::{Amount, ChainId, Output, RegistryVersion, TokenId, WalletState};
 use futures::channel::mpsc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use super::error_scope::ErrorScope;
 use super::lookup::MAX_CONCURRENT_LOOKUPS;
 use super::outcome::Outcomes;
 use super::plan::{Batch, Guard, MAX_BATCH_ROWS, sum_payments};
@@ -243,10 +245,13 @@ impl<'a> PayoutRun<'a> {
         payments.filter(|(_, outcome)| !outcome.is_paid()).map(|(payment, _)| *payment).collect()
     }
 
-    /// Checks that the wallet covers the unpaid rows, and that the outflow limits and their destinations
-    /// accept them. This is a dry run. Each row that would be refused gets its `error`.
+    /// Checks that the wallet covers the unpaid rows, and that the outflow limits, their destinations
+    /// and their recipients accept them. This is a dry run. Each row that would be refused gets its `error`.
     pub async fn check_payments(&self) -> Result<(), ApiError> {
-        self.check_rows(&self.payout.client, |_, _| true).await.map(drop)
+        let client = &self.payout.client;
+        let result = self.check_rows(client, |_, _| true).await.map(drop);
+        let row_result = self.check_capacities(client).await.and(self.check_recipients().await);
+        result.and(row_result.map_err(|error| self.mark_if_started(error)))
     }
 
     /// Makes the checks with which paying starts, and returns the destinations whose rows must wait
@@ -255,10 +260,11 @@ impl<'a> PayoutRun<'a> {
         let client = &self.payout.client;
         let client = client.with_retry_policy(RetryPolicy::from_deadline(DESTINATION_TIMEOUT));
         let stops_payout = |(destination, token), error: &ApiError| {
-            let registry = client.get_registry();
+            let (registry, plan) = (client.get_registry(), &self.payout.plan);
             match registry
                 .get_chain(destination)
                 .is_none_or(|record| record.is_closed || record.is_draining)
+                || registry.is_chain_draining(plan.source) && plan.find_terms().is_returnable()
             {
                 true => self.start_time_ms.is_none(),
                 // A retriable error may stand for the refusal of a token that is not listed.
@@ -267,7 +273,14 @@ impl<'a> PayoutRun<'a> {
         };
         let deferred = list_destinations(&self.check_rows(&client, stops_payout).await?);
         let payments = self.list_unpaid_payments();
-        match payments.iter().all(|payment| deferred.contains(&payment.destination)) {
+        let (registry, source) = (client.get_registry(), self.payout.plan.source);
+        let limits = registry.build_chain_rules(source, registry.get_version()).outflow_limits;
+        let is_unpayable = |row: &Output| {
+            deferred.contains(&row.destination)
+                || row.destination != source
+                    && limits.get(&row.token).is_some_and(|limit| row.amount > limit.capacity)
+        };
+        match payments.iter().all(is_unpayable) {
             true => self.check_payments().await.map(|()| BTreeSet::new()),
             false => Ok(deferred),
         }
@@ -279,15 +292,50 @@ impl<'a> PayoutRun<'a> {
         stops_payout: impl Fn((ChainId, TokenId), &ApiError) -> bool,
     ) -> Result<Refusals, ApiError> {
         let refusals = self.record_refusals(client).await;
-        let capacity_result = self.check_capacities(client).await;
-        let result = self.check_balances(&self.list_unpaid_payments()).and(capacity_result);
+        let result = self.check_balances(&self.list_unpaid_payments());
         let errors = refusals.iter().filter(|(key, error)| stops_payout(**key, error));
         match result.and(check_refusals(errors.map(|(_, error)| error))) {
             Ok(()) => Ok(refusals),
-            // The operations of an earlier run may still execute.
-            Err(error) if self.start_time_ms.is_some() => Err(mark_undecided(error)),
-            Err(error) => Err(error),
+            Err(error) => Err(self.mark_if_started(error)),
         }
+    }
+
+    /// The operations of an earlier run may still execute.
+    fn mark_if_started(&self, error: ApiError) -> ApiError {
+        if self.start_time_ms.is_some() { mark_undecided(error) } else { error }
+    }
+
+    /// Fails if the source refuses the recipient of an unpaid local row, and sets each such row's `error`.
+    async fn check_recipients(&self) -> Result<(), ApiError> {
+        let Payout { client, plan, outcomes, .. } = self.payout;
+        if !client.get_registry().is_chain_upgraded(plan.source) {
+            return Ok(());
+        }
+        let indexes = Vec::from_iter((0..plan.payments.len()).filter(|&index| {
+            plan.payments[index].destination == plan.source && !outcomes.lock()[index].is_paid()
+        }));
+        let mut result = Ok(());
+        for indexes in indexes.chunks(MAX_PAGE_ITEMS) {
+            let wallets = Vec::from_iter(indexes.iter().map(|it| plan.payments[*it].recipient));
+            let read =
+                client.get_wallet_states(plan.source, &wallets).await.map_err(mark_undecided)?;
+            for ((&index, wallet), state) in indexes.iter().zip(wallets).zip(read.states) {
+                let (code, cause) = match state {
+                    WalletState::Blocked => (ErrorCode::WalletBlocked, "is blocked"),
+                    WalletState::Unopened if read.requires_open_wallets => {
+                        (ErrorCode::WalletNotOpen, "is not open")
+                    }
+                    WalletState::Unopened | WalletState::Open => continue,
+                };
+                let error = ApiError::new(
+                    code,
+                    format!("recipient {wallet} {cause} on chain {}", plan.source),
+                );
+                outcomes.record_error(index..index + 1, &error);
+                result = result.and(Err(error));
+            }
+        }
+        result
     }
 
     /// Checks the destinations of the unpaid rows, and sets the `error` of each such row.
@@ -456,16 +504,19 @@ impl<'a> PayoutRun<'a> {
         part_size: PartSize,
         sent_parts: Option<mpsc::UnboundedSender<Batch>>,
     ) -> Result<(), ApiError> {
-        self.payout
-            .submit_unpaid_batches(self.key_version, part_size, &deferred, sent_parts.clone())
-            .await?;
-        if deferred.is_empty() {
-            return Ok(());
+        let (payout, key_version) = (self.payout, self.key_version);
+        let result = payout
+            .submit_unpaid_batches(key_version, part_size, &deferred, sent_parts.clone())
+            .await;
+        let is_stopped =
+            result.as_ref().is_err_and(|it| ErrorScope::from_code(it.code) == ErrorScope::Run);
+        if deferred.is_empty() || is_stopped {
+            return result;
         }
-        let refusals = self.record_refusals(&self.payout.client).await;
-        self.payout
+        let refusals = self.record_refusals(&payout.client).await;
+        payout
             .submit_unpaid_batches(
-                self.key_version,
+                key_version,
                 part_size,
                 &list_destinations(&refusals),
                 sent_parts,

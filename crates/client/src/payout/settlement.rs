@@ -16,7 +16,8 @@ use super::lookup::{MAX_CONCURRENT_LOOKUPS, MAX_CONCURRENT_PROOFS};
 use super::plan::Batch;
 use super::{PaymentOutcome, PaymentStatus, Payout};
 use crate::{
-    Client, DESTINATION_TIMEOUT, OutputStatus, RetryPolicy, TransferQuery, TransferStatus,
+    ClaimWait, Client, DESTINATION_TIMEOUT, OutputStatus, RetryPolicy, TransferQuery,
+    TransferStatus,
 };
 
 const MAX_CONCURRENT_SETTLEMENTS: usize = 32;
@@ -62,6 +63,10 @@ impl Payout {
             }
         };
         parts.for_each_concurrent(MAX_CONCURRENT_SETTLEMENTS, settle_part).await;
+        if !errors.lock().is_empty() {
+            // The source alone proves a refund, and a retired destination may never answer.
+            Box::pin(self.look_up_returned_parts()).await;
+        }
         errors
             .lock()
             .values()
@@ -106,6 +111,11 @@ impl Payout {
         stream::iter(ranges)
             .for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |range| self.look_up_destination(range))
             .await;
+        self.look_up_returned_parts().await;
+    }
+
+    /// Records the returns of sent payments as far as their destinations answer, and all their refunds.
+    async fn look_up_returned_parts(&self) {
         let (is_returnable, registry) =
             (self.plan.find_terms().is_returnable(), self.client.get_registry());
         let mut parts = self.list_sent_parts();
@@ -115,11 +125,28 @@ impl Payout {
         let failed_destinations = &Mutex::new(BTreeSet::new());
         let look_up_part = |part: Batch| async move {
             let has_failed = failed_destinations.lock().contains(&part.destination);
-            if !has_failed && self.look_up_returns(client, &part).await.is_err() {
+            if !self.may_have_refund(client, &part).await && (has_failed || !is_returnable) {
+                return;
+            }
+            let unanswered = OutputStatus::ExitCertified(ClaimWait::UnansweredDestination);
+            let result = self.look_up_returns(client, &part, true).await;
+            if !result.is_ok_and(|it| it.is_none_or(|(_, outputs)| !outputs.contains(&unanswered)))
+            {
                 failed_destinations.lock().insert(part.destination);
             }
         };
         stream::iter(parts).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, look_up_part).await;
+    }
+
+    async fn may_have_refund(&self, client: &Client, part: &Batch) -> bool {
+        if !client.get_registry().is_chain_retired(part.destination) {
+            return false;
+        }
+        let positions = Vec::from_iter(
+            self.outcomes.lock()[part.range.clone()].iter().filter_map(|it| it.position),
+        );
+        let refunds = client.prove_credits(self.plan.source, self.plan.source, &positions).await;
+        !refunds.is_ok_and(|refunds| refunds.iter().all(Option::is_none))
     }
 
     async fn look_up_destination(&self, Range { start, end }: Range<usize>) {
@@ -164,12 +191,13 @@ impl Payout {
         &self,
         client: &Client,
         part: &Batch,
+        allow_partial: bool,
     ) -> Result<Option<(OperationReceipt, Vec<OutputStatus>)>, ApiError> {
         let (source, sender, transfer_id) =
             (self.plan.source, self.wallet.get_address(), part.transfer_id);
         let query = TransferQuery { source, sender, transfer_id, valid_until_ms: None };
         let TransferStatus::Certified { receipt, outputs } =
-            client.get_transfer_status(query).await?
+            client.read_transfer_status(query, allow_partial).await?
         else {
             return Ok(None);
         };
@@ -182,7 +210,8 @@ impl Payout {
 
     /// Claims nothing until the part's other exits are settled. One refusal does not stop the other claims.
     async fn claim_undelivered_exits(&self, part: &Batch) -> Result<(), ApiError> {
-        let Some((receipt, outputs)) = &self.look_up_returns(&self.client, part).await? else {
+        let Some((receipt, outputs)) = &self.look_up_returns(&self.client, part, false).await?
+        else {
             // The part has had a receipt, so a recovery may have voided it.
             self.refresh_key_version().await;
             return Ok(());

@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::{
-    Action, Amount, ChainId, OperationReceipt, RegistryVersion, TokenId, TransferId,
+    Action, Amount, ChainId, OperationReceipt, RegistryVersion, TokenId, TransferId, WalletState,
 };
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::join;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, timeout};
 
 use super::Payout;
+use super::error_scope::ErrorScope;
 use super::expiry_markers::{RunMarkers, SigningLog};
 use super::name_record::NameRecord;
 use super::plan::{Batch, MAX_BATCH_ROWS};
@@ -94,9 +96,9 @@ impl Payout {
         self.client.submit(signed.await?).await
     }
 
-    /// Passes each executed withdrawal to `sent_parts`. It starts no operation after the first error,
-    /// or once the aggregator's key of `key_version` is retired, and waits for those in flight. A
-    /// destination's refusal stops only its own batches.
+    /// Passes each executed withdrawal to `sent_parts`. An error stops the rows in its
+    /// [`ErrorScope`], and the retirement of the aggregator's key of `key_version` stops all. It waits
+    /// for the operations in flight.
     pub(super) async fn submit_unpaid_batches(
         &self,
         key_version: RegistryVersion,
@@ -114,34 +116,72 @@ impl Payout {
             }
             PartSize::Recorded(record) => (record.part_rows.into(), SigningLog::Record(record)),
         };
-        let markers = &RunMarkers::new(log);
+        let markers = &RunMarkers::new(log, self.wallet.get_max_pending_signings());
         let (first_refusal, failed_reads) = (&Mutex::new(None), &Mutex::default());
+        // By token, and by whether the rows are local.
+        let token_errors = &Mutex::new(BTreeMap::<(TokenId, bool), ApiError>::new());
+        let is_sender_blocked = &OnceCell::new();
+        // Otherwise another run's part could cover both a skipped row and the rows after it.
+        let can_skip_rows =
+            matches!(part_size, PartSize::Recorded(record) if record.part_rows == 1);
         let submit_batch = |index: usize| async move {
-            let batch = &batches[index];
-            while let Some(offsets) = self.outcomes.find_unpaid_offsets(batch)
+            let (batch, mut min_offset) = (&batches[index], 0);
+            let is_local = batch.destination == self.plan.source;
+            while let Some(offsets) = self.outcomes.find_unpaid_offsets_from(batch, min_offset)
                 && first_error.lock().is_none()
                 && self.get_key_version() == key_version
             {
                 let max_row_count = max_part_rows.min(offsets.len());
                 let part = batch.build_part(offsets.start, max_row_count);
-                if let Some(error) = Box::pin(self.find_new_refusal(&part, failed_reads)).await {
-                    self.outcomes.record_error(part.range, &error);
-                    first_refusal.lock().get_or_insert(error);
-                    break;
-                }
-                match self
-                    .submit_part(batch, offsets.start, max_row_count, markers, key_version)
-                    .await
-                {
-                    Ok(part) => {
-                        if let Some(sender) = sent_parts
-                            && part.destination != self.plan.source
-                        {
-                            sender.unbounded_send(part).ok();
-                        }
+                let rows = &self.plan.payments[part.range.clone()];
+                let token_error = rows
+                    .iter()
+                    .find_map(|row| token_errors.lock().get(&(row.token, is_local)).cloned());
+                let refusal = match token_error {
+                    None => Box::pin(self.find_new_refusal(&part, failed_reads)).await,
+                    error => error,
+                };
+                let error = match refusal {
+                    Some(error) => {
+                        self.outcomes.record_error(part.range, &error);
+                        error
                     }
-                    Err(error) => _ = first_error.lock().get_or_insert(error),
-                }
+                    None => match self
+                        .submit_part(batch, offsets.start, max_row_count, markers, key_version)
+                        .await
+                    {
+                        Ok(part) => {
+                            if let Some(sender) = sent_parts.as_ref().filter(|_| !is_local) {
+                                sender.unbounded_send(part).ok();
+                            }
+                            continue;
+                        }
+                        Err(error) => {
+                            let keys = [(rows[0].token, false), (rows[0].token, true)];
+                            let keys = match Box::pin(self.find_error_scope(
+                                &part,
+                                &error,
+                                is_sender_blocked,
+                            ))
+                            .await
+                            {
+                                ErrorScope::Part => &[],
+                                ErrorScope::TokenExits => &keys[..1],
+                                ErrorScope::Token => &keys[..],
+                                ErrorScope::Run => {
+                                    first_error.lock().get_or_insert(error);
+                                    break;
+                                }
+                            };
+                            token_errors
+                                .lock()
+                                .extend(keys.iter().map(|key| (*key, error.clone())));
+                            error
+                        }
+                    },
+                };
+                first_refusal.lock().get_or_insert(error);
+                min_offset = if can_skip_rows { offsets.start + 1 } else { batch.range.len() };
             }
         };
         let (local, mut remote) = self.plan.partition_batches();
@@ -160,6 +200,32 @@ impl Payout {
         // Those in the middle would not advance until the payout ends, and would time out.
         unconstrained(submissions).await;
         first_error.lock().take().or(first_refusal.lock().take()).map_or(Ok(()), Err)
+    }
+
+    /// Returns what `error`, with which `part` has failed, stops. `is_sender_blocked` caches one read.
+    async fn find_error_scope(
+        &self,
+        part: &Batch,
+        error: &ApiError,
+        is_sender_blocked: &OnceCell<bool>,
+    ) -> ErrorScope {
+        let read_sender = || async {
+            let sender = [self.wallet.get_address()];
+            let result = self.client.get_wallet_states(self.plan.source, &sender).await;
+            !result.is_ok_and(|it| it.states != [WalletState::Blocked])
+        };
+        if error.code == ErrorCode::WalletBlocked
+            && *is_sender_blocked.get_or_init(read_sender).await
+        {
+            return ErrorScope::Run;
+        }
+        let rows = &self.plan.payments[part.range.clone()];
+        let has_several_tokens = rows.iter().any(|row| row.token != rows[0].token);
+        match ErrorScope::from_code(error.code) {
+            // The error does not say which of them it concerns.
+            ErrorScope::Token | ErrorScope::TokenExits if has_several_tokens => ErrorScope::Part,
+            scope => scope,
+        }
     }
 
     /// Returns the final error of a destination that no longer accepts `part`. One that does not
