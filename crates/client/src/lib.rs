@@ -51,6 +51,7 @@ mod self_signed;
 mod server;
 mod settlement;
 mod shared_certificate;
+mod signed_lookups;
 pub mod signing;
 mod silence_detector;
 pub mod statement;

@@ -7,8 +7,8 @@ use buttonwood_api::{OutputStatus, TransferQuery, TransferStatus, proto};
 use buttonwood_messages::{ApiError, ErrorCode};
 use buttonwood_protocol::limits::MAX_WITHDRAWAL_OUTPUTS;
 use buttonwood_protocol::{
-    Action, Address, Amount, ChainId, Exit, Operation, OperationReceipt, Output, SignedOperation,
-    TokenId, TokenOperation, TransferId,
+    Action, Address, Amount, ChainId, Exit, Operation, OperationReceipt, Output, PaymentTerms,
+    SignedOperation, TokenId, TokenOperation, TransferId,
 };
 use bytes::Bytes;
 
@@ -175,8 +175,8 @@ impl Client {
         self.execute_action(wallet, chain, transfer_id, action).await
     }
 
-    /// Verifies the receipts in the status. A withdrawal's status needs a gateway. A local
-    /// operation's receipt holds only a content hash: check it with `OperationReceipt::is_for`.
+    /// Verifies the receipts in the status, and the chain's signature on `Expired`. A withdrawal's status
+    /// needs a gateway. A local operation's receipt holds only a content hash: check it with `OperationReceipt::is_for`.
     pub async fn get_transfer_status(
         &self,
         query: TransferQuery,
@@ -206,10 +206,16 @@ impl Client {
         receipt: &OperationReceipt,
     ) -> Result<(), Failure> {
         let is_queried = |Exit { payment, .. }: &Exit| {
-            (payment.sender, payment.transfer_id) == (query.sender, query.transfer_id)
+            payment.transfer_id == query.transfer_id
+                && (payment.sender == query.sender || payment.terms == PaymentTerms::Sweep)
         };
-        let is_of_source = receipt.certificate.header.chain == query.source;
-        check_match(is_of_source && receipt.get_exits().iter().all(is_queried), "the receipt")?;
+        let (header, exits) = (&receipt.certificate.header, receipt.get_exits());
+        check_match(header.chain == query.source && exits.iter().all(is_queried), "the receipt")?;
+        // A sweep's exits name the swept wallets, and not its signer.
+        if exits.iter().any(|exit| exit.payment.sender != query.sender) {
+            let lookup = Box::pin(self.look_up_transfer(server, query)).await?;
+            check_match(lookup.heights == [Some(header.height)], "the sweep's receipt")?;
+        }
         self.verifier.verify(server, |keys, cache| receipt.verify(keys, cache)).await
     }
 
@@ -219,6 +225,11 @@ impl Client {
         query: TransferQuery,
         status: &TransferStatus,
     ) -> Result<(), Failure> {
+        if *status == TransferStatus::Expired {
+            let lookup = Box::pin(self.look_up_transfer(server, query)).await?;
+            let is_past = query.valid_until_ms.is_some_and(|it| it < lookup.certified_timestamp_ms);
+            check_match(is_past && lookup.heights == [None], "the stage `expired`")?;
+        }
         let TransferStatus::Certified { receipt, outputs } = status else { return Ok(()) };
         self.verify_queried_receipt(server, query, receipt).await?;
         for (exit, output) in receipt.get_exits().iter().zip(outputs) {

@@ -117,6 +117,7 @@ impl Client {
                     source: Some(chain.0),
                     sender: sender.to_string(),
                     transfer_ids,
+                    ..Default::default()
                 };
                 server.stub.prove_operations(request).await?.into_owned()
             }

@@ -3,11 +3,12 @@
 use buttonwood_api::field::{check_length, encode_field, parse_address, parse_chain, parse_text};
 use buttonwood_api::proto;
 use buttonwood_messages::batch_receipts::{
-    MAX_PROVEN_ITEMS, ProveCredits, ProveOperations, ProvenItems,
+    LookUpOperations, MAX_PROVEN_ITEMS, ProveCredits, ProveOperations, ProvenItems,
 };
 use buttonwood_messages::chain::{ClientId, GetOperation, OperationStatus};
+use buttonwood_messages::wallet_records::MAX_READ_RECORDS;
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::Position;
+use buttonwood_protocol::{LookupQuery, Position};
 
 use crate::gateway::{CallResult, Gateway};
 
@@ -18,7 +19,11 @@ fn build_response(
         request_indexes,
         encoded: encode_field(&receipt),
     });
-    proto::BatchReceiptsResponse { receipts: receipts.collect(), absent_indexes }
+    proto::BatchReceiptsResponse {
+        receipts: receipts.collect(),
+        absent_indexes,
+        ..Default::default()
+    }
 }
 
 impl Gateway {
@@ -57,7 +62,26 @@ impl Gateway {
             sender: parse_address("sender", &request.sender)?,
             transfer_ids: transfer_ids.collect::<Result<_, _>>()?,
         };
-        self.call_chain(client, source, count, call).await.map(build_response)
+        if request.answer_nonce.is_empty() {
+            return self.call_chain(client, source, count, call).await.map(build_response);
+        }
+        check_length("record_keys", request.record_keys.len(), MAX_READ_RECORDS)?;
+        let record_keys = request.record_keys.iter().map(|key| parse_text("record_keys", key));
+        let query = LookupQuery {
+            sender: call.sender,
+            transfer_ids: call.transfer_ids,
+            record_keys: record_keys.collect::<Result<_, _>>()?,
+        };
+        let call =
+            LookUpOperations { query, nonce: parse_text("answer_nonce", &request.answer_nonce)? };
+        let item_count = count + request.record_keys.len();
+        let (result, signature) =
+            Box::pin(self.call_chain(client, source, item_count, call)).await?;
+        Ok(proto::BatchReceiptsResponse {
+            encoded_lookup: encode_field(&result),
+            encoded_signature: encode_field(&signature),
+            ..Default::default()
+        })
     }
 
     pub async fn prove_credits(

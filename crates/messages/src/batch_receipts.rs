@@ -1,7 +1,9 @@
 //! The calls of a chain's service that prove many operations or credits at once.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use buttonwood_protocol::{Address, BatchReceipt, ChainId, Position, TransferId};
+use buttonwood_protocol::{
+    Address, AnswerNonce, BatchReceipt, ChainId, LookupQuery, Position, TransferId,
+};
 
 /// The most ids or positions in one call.
 pub const MAX_PROVEN_ITEMS: usize = 1_000;
@@ -12,6 +14,13 @@ pub const MAX_PROVEN_EPOCHS: usize = 32;
 pub struct ProveOperations {
     pub sender: Address,
     pub transfer_ids: Vec<TransferId>,
+}
+
+/// Takes up to [`MAX_PROVEN_ITEMS`] ids. The chain signs its answer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LookUpOperations {
+    pub query: LookupQuery,
+    pub nonce: AnswerNonce,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

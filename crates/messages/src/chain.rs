@@ -10,13 +10,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use buttonwood_protocol::limits::MAX_BUNDLE_EXITS;
 use buttonwood_protocol::{
     Address, Amount, AnswerSignature, Certificate, CertifiedEpoch, ChainId, ClaimBundle,
-    ClaimReceipt, EpochTransfers, Exit, ExitTreeProof, Gap, Height, MAX_POLICY_ENTRIES, NodeId,
-    OperationReceipt, PolicyUpdate, Position, RegistryVersion, ReturnReceipt, SignedOperation,
-    TokenId, TransferId, TransferKind, VersionedPolicy, WalletRecord,
+    ClaimReceipt, EpochTransfers, Exit, ExitTreeProof, Gap, Height, LookupResult,
+    MAX_POLICY_ENTRIES, NodeId, OperationReceipt, PolicyUpdate, Position, RegistryVersion,
+    ReturnReceipt, SignedOperation, TokenId, TransferId, TransferKind, VersionedPolicy,
+    WalletRecord,
 };
 use bytes::Bytes;
 
-use crate::batch_receipts::{ProveCredits, ProveOperations, ProvenItems};
+use crate::batch_receipts::{LookUpOperations, ProveCredits, ProveOperations, ProvenItems};
 use crate::call::define_calls;
 use crate::call_batch::{BatchedReply, CallBatch, MAX_BATCH_CALLS};
 use crate::chain_rules::{ChainRulesStatus, GetChainRules};
@@ -130,6 +131,7 @@ define_calls! {
         Vec<Gap>,
     ListChainBalances -> #[borsh(deserialize_with = "read_list::<MAX_PAGE_ITEMS, _, _>")]
         Vec<(Address, TokenId, Amount)>,
+    LookUpOperations -> (LookupResult, AnswerSignature),
 }
 
 /// One part of a [`SubmitPacked`] in decoded form, answered with one result for each operation. The

@@ -1,4 +1,4 @@
-//! A chain's signature on an answer that no header commits to: a final error, or wallets' balances.
+//! A chain's signature on an answer that no header commits to: a final error, balances, or unused ids.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -6,7 +6,8 @@ use crate::encoding::{Domain, hash_value};
 use crate::keys::Statement;
 use crate::units::define_bytes;
 use crate::{
-    Address, Amount, ChainId, Hash, Height, NetworkId, Registry, SecretKey, Signature, TokenId,
+    Address, Amount, ChainId, Hash, Height, LookupQuery, LookupResult, NetworkId, Registry,
+    SecretKey, Signature, TokenId,
 };
 
 define_bytes!(
@@ -19,7 +20,11 @@ define_bytes!(
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Answer<'a> {
     /// The encoded `SignedOperation` never executes.
-    Refusal { operation: &'a [u8], code: &'a str, message: &'a str },
+    Refusal {
+        operation: &'a [u8],
+        code: &'a str,
+        message: &'a str,
+    },
     Balances {
         wallets: &'a [Address],
         token: Option<TokenId>,
@@ -29,7 +34,16 @@ pub enum Answer<'a> {
     },
     /// Like `Refusal`. If that follows from the chain's state, it also covers every signing of the transfer
     /// id up to `refuse_until_ms`.
-    ExtendedRefusal { operation: &'a [u8], refuse_until_ms: u64, code: &'a str, message: &'a str },
+    ExtendedRefusal {
+        operation: &'a [u8],
+        refuse_until_ms: u64,
+        code: &'a str,
+        message: &'a str,
+    },
+    Lookup {
+        query: &'a LookupQuery,
+        result: &'a LookupResult,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -495,11 +495,10 @@ export class Client {
 
   async getTransferStatus(query: TransferQuery, options?: CallOptions): Promise<TransferStatus> {
     const request = normalizeQuery(query);
-    return this.#callVerified(
-      (service, signal) => service.getTransferStatus(request, { signal }),
-      (registry, response) => verifyTransferStatus(registry, request, response),
-      options,
-    );
+    return this.#caller.call(async (service, signal) => {
+      const response = await service.getTransferStatus(request, { signal });
+      return verifyTransferStatus(service, this.#verifier, request, response, signal);
+    }, options);
   }
 
   /**
@@ -511,20 +510,21 @@ export class Client {
     options?: CallOptions,
   ): Promise<(TransferStatus | ButtonwoodError)[]> {
     const transfers = queries.map(normalizeQuery);
-    return this.#callVerified(
-      (service, signal, attemptMs) => {
-        const request = { transfers, timeoutMs: computeWaitMs(attemptMs), encodedOnly: true };
-        return service.waitForSettlement(request, { signal });
-      },
-      (registry, { results }) =>
-        transfers.map((query, index) => {
-          const { status, error } = results[index] ?? {};
-          if (error) return readErrorMessage(error);
-          checkProof(status !== undefined, `transfer ${index} has neither a status nor an error`);
-          return verifyTransferStatus(registry, query, status);
-        }),
-      options,
-    );
+    return this.#caller.call(async (service, signal, attemptMs) => {
+      const request = { transfers, timeoutMs: computeWaitMs(attemptMs), encodedOnly: true };
+      const { results } = await service.waitForSettlement(request, { signal });
+      const statuses: (TransferStatus | ButtonwoodError)[] = [];
+      for (const [index, query] of transfers.entries()) {
+        const { status, error } = results[index] ?? {};
+        if (error) {
+          statuses.push(readErrorMessage(error));
+          continue;
+        }
+        checkProof(status !== undefined, `transfer ${index} has neither a status nor an error`);
+        statuses.push(await verifyTransferStatus(service, this.#verifier, query, status, signal));
+      }
+      return statuses;
+    }, options);
   }
 
   /**

@@ -1,8 +1,11 @@
 // Reads a transfer's status, and verifies the receipts in it.
 
 import { equalBytes } from "@noble/curves/utils.js";
+import type { Service } from "./caller.js";
+import { generateAnswerNonce } from "./confirmation.js";
 import { checkProof } from "./error.js";
 import { type GetTransferStatusResponse, Stage, type WaitingFor } from "./proto.js";
+import { lookupResultCoder, verifyAnswer } from "./protocol/answers.js";
 import { hashExit } from "./protocol/hashes.js";
 import {
   type ClaimReceipt,
@@ -13,6 +16,8 @@ import {
   verifyReturnOfExit,
 } from "./protocol/receipts.js";
 import type { Registry } from "./protocol/registry.js";
+import { decodeValue } from "./protocol/values.js";
+import type { Verifier } from "./verifier.js";
 
 export interface TransferQuery {
   source: number;
@@ -44,8 +49,48 @@ export interface TransferStatus {
   outputs: OutputStatus[];
 }
 
-/** `query` is in normalized form. A stage that implies a receipt is accepted only with it. */
-export function verifyTransferStatus(
+/**
+ * `query` is in normalized form. No receipt proves the stage `EXPIRED`, or who has signed a sweep, so
+ * those need the source's signature.
+ */
+export async function verifyTransferStatus(
+  service: Service,
+  verifier: Verifier,
+  query: TransferQuery,
+  response: GetTransferStatusResponse,
+  signal: AbortSignal,
+): Promise<TransferStatus> {
+  const status = await verifier.verify(service, (registry) =>
+    verifyReceipts(registry, query, response),
+  );
+  const { source, sender, transferId, validUntilMs } = query;
+  const isSweep = status.receipt?.exits.some(({ payment }) => payment.sender !== sender) ?? false;
+  if (status.stage !== Stage.EXPIRED && !isSweep) return status;
+  const request = { source, sender, transferIds: [transferId], answerNonce: generateAnswerNonce() };
+  const { encodedLookup, encodedSignature } = await service.proveOperations(request, { signal });
+  return verifier.verify(service, (registry) => {
+    const result = decodeValue(lookupResultCoder, encodedLookup);
+    const answer = {
+      kind: "lookup" as const,
+      sender,
+      transferIds: [transferId],
+      recordKeys: [],
+      result,
+    };
+    verifyAnswer(registry, { chain: source, ...request }, answer, encodedSignature);
+    const isPast = validUntilMs !== undefined && validUntilMs < result.certifiedTimestampMs;
+    checkProof(
+      result.heights.length === 1 &&
+        result.heights[0] === status.receipt?.certificate.header.height &&
+        (isSweep || isPast),
+      `chain ${source} contradicts stage ${Stage[status.stage]} of transferId ${transferId}`,
+    );
+    return status;
+  });
+}
+
+/** A stage that implies a receipt is accepted only with it. */
+function verifyReceipts(
   registry: Registry,
   query: TransferQuery,
   response: GetTransferStatusResponse,
@@ -55,7 +100,9 @@ export function verifyTransferStatus(
   checkProof(response.receipt !== undefined, `stage ${Stage[stage]} lacks its receipt`);
   const receipt = verifyOperationInclusion(registry, response.receipt.encoded);
   const isQueried = receipt.exits.every(
-    ({ payment }) => payment.sender === query.sender && payment.transferId === query.transferId,
+    ({ payment }) =>
+      (payment.sender === query.sender || payment.sweep === true) &&
+      payment.transferId === query.transferId,
   );
   checkProof(
     isQueried && receipt.certificate.header.chain === query.source,

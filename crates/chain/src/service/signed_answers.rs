@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use buttonwood_messages::batch_receipts::{LookUpOperations, MAX_PROVEN_ITEMS};
 use buttonwood_messages::chain::Balances;
 use buttonwood_messages::packed::PackedOperations;
 use buttonwood_messages::signed_answers::{ConfirmOperation, ConfirmedOutcome, GetSignedBalances};
-use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{Answer, AnswerNonce, AnswerSignature};
+use buttonwood_messages::wallet_records::GetRecords;
+use buttonwood_messages::{ApiError, ErrorCode, check_length};
+use buttonwood_protocol::{Answer, AnswerNonce, AnswerSignature, LookupResult};
 
 use super::Call;
 
@@ -53,6 +55,35 @@ impl Call<'_> {
             Ok((balances, signature))
         };
         self.epochs.run_work(self.client, cost, sign_balances).await
+    }
+
+    pub(super) async fn look_up_operations(
+        &self,
+        LookUpOperations { query, nonce }: LookUpOperations,
+    ) -> Result<(LookupResult, AnswerSignature), ApiError> {
+        check_length("transfer_ids", query.transfer_ids.len(), MAX_PROVEN_ITEMS)?;
+        self.confirm_recency().await?;
+        self.confirm_certified_height().await?;
+        let certified_timestamp_ms =
+            self.epochs.get_certification().get_certified_header().timestamp_ms;
+        let (wallet, keys) = (query.sender, query.record_keys.clone());
+        let records = if keys.is_empty() {
+            Vec::new()
+        } else {
+            self.get_records(GetRecords { wallet, keys }).await?
+        };
+        let keys = Vec::from_iter(query.transfer_ids.iter().map(|id| (wallet, *id)));
+        let mut heights = Vec::with_capacity(keys.len());
+        for location in self.epochs.find_operations(self.client, &keys).await?.results {
+            heights.push(self.omit_if_void(location?).await?.map(|location| location.height));
+        }
+        let result = LookupResult { certified_timestamp_ms, records, heights };
+        let (sign, cost) = (self.open_signer(nonce)?, estimate_cost(BALANCE_BYTES * keys.len()));
+        let sign_result = move || {
+            let signature = sign(Answer::Lookup { query: &query, result: &result });
+            Ok((result, signature))
+        };
+        self.epochs.run_work(self.client, cost, sign_result).await
     }
 
     fn open_signer(

@@ -221,7 +221,7 @@ impl Payout {
         self.has_any_executed(self.list_open_marker_ids(timestamp_ms)).await
     }
 
-    fn list_open_marker_ids(&self, timestamp_ms: u64) -> Vec<TransferId> {
+    pub(super) fn list_open_marker_ids(&self, timestamp_ms: u64) -> Vec<TransferId> {
         let (periods, token) = (list_open_periods(timestamp_ms), self.plan.payments[0].token);
         periods.map(|period| self.plan.build_expiry_marker(period, token).0).collect()
     }

@@ -31,6 +31,7 @@
 //!
 //! A program that has no file builds each [`PayoutRow`] from an [`Output`].
 
+mod absence;
 mod error;
 mod error_scope;
 mod expiry_markers;

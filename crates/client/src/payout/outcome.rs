@@ -12,7 +12,7 @@ use crate::OutputStatus;
 /// Ordered by progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PaymentStatus {
-    /// The source chain had no record of it at the look-up, and no earlier signing can execute.
+    /// The source chain has signed that it had no record of it at the look-up, and that no earlier signing can execute.
     Unpaid,
     /// It has not been looked up yet, or it has no receipt and some run's signing may execute.
     Unknown,

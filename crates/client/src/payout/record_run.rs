@@ -7,7 +7,7 @@ use buttonwood_protocol::{Amount, OperationError, OutputTerms, RegistryVersion, 
 
 use super::name_record::NameRecord;
 use super::run::PayoutRun;
-use super::{PaymentStatus, Payout, PayoutError};
+use super::{Payout, PayoutError};
 
 /// What a look-up has found of a payout on records.
 pub(super) struct RecordState {
@@ -101,9 +101,7 @@ impl Payout {
         // A proof may have shown a recovery that the registry lacked.
         let is_key_recent = is_key_recent || self.get_key_version() != key_version;
         may_execute |= is_key_recent;
-        let absent_status =
-            if may_execute { PaymentStatus::Unknown } else { PaymentStatus::Unpaid };
-        self.outcomes.set_unpaid_status(0..self.plan.payments.len(), absent_status);
+        self.set_absent_status(start_time_ms.is_some(), may_execute).await;
         let records = Some(RecordState { record, may_execute, is_key_recent });
         Ok(PayoutRun { records, ..PayoutRun::new(self, key_version, start_time_ms, balances) })
     }

@@ -171,9 +171,7 @@ impl Payout {
             true => self.find_void_position_guards().await?,
             false => self.check_position(paid_row_count > 0).await.map_err(explain_error)?,
         };
-        let absent_status =
-            if may_execute { PaymentStatus::Unknown } else { PaymentStatus::Unpaid };
-        self.outcomes.set_unpaid_status(0..self.plan.payments.len(), absent_status);
+        self.set_absent_status(start_time_ms.is_some(), may_execute).await;
         Ok(PayoutRun {
             start_time_ms,
             paid_row_count,

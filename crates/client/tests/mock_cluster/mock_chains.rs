@@ -7,7 +7,7 @@ use buttonwood_client::messages::batch_receipts::ProvenItems;
 use buttonwood_client::messages::chain::*;
 use buttonwood_client::messages::credit_waits::WaitOutcome;
 use buttonwood_client::messages::listing::{BalancePage, CursorPage, HistoryPage};
-use buttonwood_client::protocol::testing::{TOKEN, TestNetwork};
+use buttonwood_client::protocol::testing::{TOKEN, TestNetwork, derive_key};
 use buttonwood_client::protocol::*;
 use buttonwood_client::{ApiError, ErrorCode};
 
@@ -304,6 +304,22 @@ impl MockChains {
             ChainRequest::GetRecords(call) => ChainReply::GetRecords(
                 call.keys.iter().map(|key| self.records.get(key).cloned()).collect(),
             ),
+            ChainRequest::LookUpOperations(call) => {
+                let LookupQuery { transfer_ids, record_keys, .. } = &call.query;
+                let find_height = |id: &TransferId| {
+                    Some(self.receipts.get(&(chain, *id))?.certificate.header.height)
+                };
+                let result = LookupResult {
+                    certified_timestamp_ms: self.network.genesis.time_ms,
+                    records: record_keys.iter().map(|key| self.records.get(key).cloned()).collect(),
+                    heights: transfer_ids.iter().map(find_height).collect(),
+                };
+                let signer = (self.network.registry.get_network(), chain);
+                let answer = Answer::Lookup { query: &call.query, result: &result };
+                let signature =
+                    answer.sign(signer, call.nonce, [0; 32], &derive_key("chain", chain.0));
+                ChainReply::LookUpOperations((result, signature))
+            }
             ChainRequest::GetClaimPolicy(_) => ChainReply::GetClaimPolicy(Default::default()),
             ChainRequest::ListExitPositions(_) => ChainReply::ListExitPositions(build_empty_page()),
             ChainRequest::FilterUnclaimed(_) => ChainReply::FilterUnclaimed(build_empty_page()),

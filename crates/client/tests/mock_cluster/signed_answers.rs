@@ -1,14 +1,16 @@
-//! A gateway forges final errors and balances.
+//! A gateway forges final errors, balances and the absence of operations.
 
-use buttonwood_client::messages::chain::ChainReply;
+use buttonwood_client::messages::chain::{ChainReply, OperationStatus};
 use buttonwood_client::messages::packed::PackedResults;
 use buttonwood_client::messages::signed_answers::ConfirmedOutcome;
+use buttonwood_client::payout::PaymentStatus;
 use buttonwood_client::protocol::*;
 use buttonwood_client::*;
 use buttonwood_gateway::GatewaySettings;
 
 use crate::mock_chains::OVERDRAFT;
 use crate::mock_server::*;
+use crate::payouts::{MINUTE, build_named_payout, certify_after};
 
 const FORGED_CODE: ErrorCode = ErrorCode::InsufficientBalance;
 
@@ -103,4 +105,69 @@ async fn altered_or_replayed_balances_fail_verification() {
         reply
     }));
     assert_eq!(read_error().await, Some(ErrorCode::InvalidResponse));
+}
+
+/// Makes `server` deny every operation and record. With `forges_lookups` it alters the signed reads too.
+fn deny_operations(server: &MockServer, forges_lookups: bool) {
+    server.rewrite_replies(move |_, reply| {
+        Ok(match reply? {
+            ChainReply::GetRecords(records) => ChainReply::GetRecords(vec![None; records.len()]),
+            ChainReply::GetOperation(_) => ChainReply::GetOperation(OperationStatus::Unknown {
+                certified_timestamp_ms: u64::MAX,
+            }),
+            ChainReply::ProveOperations(mut items) => {
+                items.absent_indexes.extend(items.receipts.drain(..).flat_map(|it| it.0));
+                ChainReply::ProveOperations(items)
+            }
+            ChainReply::LookUpOperations((mut result, signature)) if forges_lookups => {
+                result.certified_timestamp_ms = u64::MAX;
+                result.heights.fill(None);
+                result.records.fill(None);
+                ChainReply::LookUpOperations((result, signature))
+            }
+            reply => reply,
+        })
+    });
+}
+
+#[tokio::test]
+async fn a_gateway_cannot_make_an_executed_or_valid_transfer_expired() {
+    for (is_executed, forges_lookups) in
+        [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let server = MockServer::start().await;
+        let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+        let signed = sign_withdrawal(&client, 0, &[build_output(1, 5)]).await;
+        let query = TransferQuery::from(&signed);
+        if is_executed {
+            client.submit(signed).await.unwrap();
+            certify_after(&server, 10 * MINUTE, Vec::new());
+        }
+        deny_operations(&server, forges_lookups);
+        let errors = [
+            client.get_transfer_status(query).await.unwrap_err(),
+            client.wait_for_transfers(&[query]).await.unwrap_err(),
+        ];
+        assert_eq!(errors.map(|error| error.code), [ErrorCode::InvalidResponse; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_cannot_make_a_paid_row_unpaid() {
+    for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let server = MockServer::start_with_version(version).await;
+        let client = server.connect().await.with_retry_policy(RetryPolicy::none());
+        let count_unpaid_rows = async || {
+            let payout = build_named_payout(&client, "june");
+            payout.look_up().await.unwrap();
+            payout.count_rows(PaymentStatus::Unpaid)
+        };
+        assert_eq!(count_unpaid_rows().await, 3);
+        build_named_payout(&client, "june").look_up().await.unwrap().pay().await.unwrap();
+        certify_after(&server, 10 * MINUTE, Vec::new());
+        for forges_lookups in [false, true] {
+            deny_operations(&server, forges_lookups);
+            assert_eq!(count_unpaid_rows().await, 0, "{version:?}");
+        }
+    }
 }

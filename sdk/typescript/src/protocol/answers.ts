@@ -18,7 +18,16 @@ import {
   parseHex,
   signatureCoder,
   tokenCoder,
+  transferIdCoder,
 } from "./values.js";
+
+/** The SDK asks for no records. */
+const emptyListCoder = createListCoder(bool);
+export const lookupResultCoder = struct({
+  certifiedTimestampMs: U64LE,
+  records: emptyListCoder,
+  heights: createListCoder(optional(bool, U64LE)),
+});
 
 const answerCoder = createEnumCoder({
   refusal: struct({ operation: bytes(U32LE), code: string(U32LE), message: string(U32LE) }),
@@ -33,6 +42,12 @@ const answerCoder = createEnumCoder({
     refuseUntilMs: U64LE,
     code: string(U32LE),
     message: string(U32LE),
+  }),
+  lookup: struct({
+    sender: addressCoder,
+    transferIds: createListCoder(transferIdCoder),
+    recordKeys: emptyListCoder,
+    result: lookupResultCoder,
   }),
 });
 export type Answer = Decoded<typeof answerCoder>;
