@@ -4,7 +4,7 @@ import { setImmediate } from "node:timers/promises";
 import { ConfirmationQueue } from "../src/confirmation-queue.js";
 import { createUnavailableError } from "../src/error.js";
 
-await test("10,000 confirmations all run, and at most 200 at a time", async () => {
+test("10,000 confirmations all run, and at most 200 at a time", async () => {
   const queue = new ConfirmationQueue();
   let [activeCount, maxCount] = [0, 0];
   const confirm = async () => {
@@ -16,7 +16,7 @@ await test("10,000 confirmations all run, and at most 200 at a time", async () =
   assert.equal(maxCount, 200);
 });
 
-await test("a timeout fails the queued confirmations, and leaves their permits free", async () => {
+test("a timeout fails the queued confirmations, and leaves their permits free", async () => {
   const queue = new ConfirmationQueue();
   let callCount = 0;
   const confirm = async () => {

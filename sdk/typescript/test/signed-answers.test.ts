@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import { startDevnet } from "@buttonwood/test-support/devnet";
 import { Client, generateSecretKey, Wallet } from "../src/index.js";
+import { Stage } from "../src/proto.js";
 import {
   buildWithdrawal,
   createProxyHandler,
@@ -102,4 +103,26 @@ test("signed balances cannot be altered, or taken from another request", async (
     const proxied = await connectThroughProxy(context, lie);
     await assert.rejects(proxied.getSignedBalances(0, wallets), UNVERIFIED);
   }
+});
+
+test("the stage EXPIRED needs the chain's signature on the unused id", async (context) => {
+  const signed = await signPayment(alice);
+  await client.submit(signed);
+  const { transferId } = signed.operation;
+  const executed = { source: 0, sender: alice.address, transferId, validUntilMs: 1n };
+  const unused = { ...executed, transferId: "ab".repeat(16) };
+  assert.equal((await client.getTransferStatus(unused)).stage, Stage.EXPIRED);
+
+  const getTransferStatus = () => ({ stage: Stage.EXPIRED });
+  const lying = await connectThroughProxy(context, () => ({ getTransferStatus }));
+  const substituting = await connectThroughProxy(context, (upstream) => ({
+    getTransferStatus,
+    proveOperations: (request) =>
+      upstream.proveOperations({ ...request, transferIds: [unused.transferId] }),
+  }));
+  await Promise.all([
+    assert.rejects(lying.getTransferStatus(executed), UNVERIFIED),
+    assert.rejects(lying.getTransferStatus({ ...unused, validUntilMs: 2n ** 62n }), UNVERIFIED),
+    assert.rejects(substituting.getTransferStatus(executed), UNVERIFIED),
+  ]);
 });
