@@ -457,3 +457,15 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [A211: a refusal from after the cut survived a recovery](bugs/A211-refusal-after-cut-survives.md)
 - [L208: after a rebuild from exports, a refused withdrawal executed](bugs/L208-refusal-lost-in-rebuild.md)
 - [S202: after a rebuild or a recovery, anyone could replay an authority's old messages](bugs/S202-old-authority-messages-replayed.md)
+- [L204: the example chain stranded its returns](bugs/L204-example-chain-strands-return.md)
+- [A209: a gateway could make a paid row `unpaid`, and a settled transfer `expired`](bugs/A209-gateway-denies-paid-rows.md)
+- [A210: equal payments swapped their statuses](bugs/A210-equal-rows-swap-statuses.md)
+- [A224: a payout hid its refunds](bugs/A224-payout-hides-refunds.md)
+- [A205: a payout with `--no-wait` exited with 0 although rows were returned](bugs/A205-payout-without-wait-hides-returns.md)
+- [A227: a returnable payout from a draining chain paid half](bugs/A227-returnable-payout-from-draining-chain.md)
+- [A212: `transfer` hid why it waited](bugs/A212-transfer-hides-cause-of-wait.md)
+- [A207: importers misread statements (partly fixed)](bugs/A207-statement-import-forms.md)
+- [H207: one row's error stopped a payout (also H144)](bugs/H207-row-error-stops-payout.md)
+- [H208: a refused TypeScript batch exhausted its connections](bugs/H208-confirmations-exhaust-connections.md)
+- [H242: a slow signer made a payout's rows expire](bugs/H242-slow-signer-expires-rows.md)
+- [S206: a formula after a semicolon in a payout's results](bugs/S206-formula-after-semicolon.md)
