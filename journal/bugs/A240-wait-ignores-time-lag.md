@@ -6,4 +6,6 @@
 
 **Cause.** It checks only the nodes' readiness, which leaves `time_lag` out on purpose: a move or a replacement may be what corrects a clock.
 
-**Open.** `Operator::wait_until_time_is_confirmed` waits until operations are no longer delayed. The command does not call it yet.
+**Fix.** Without `--host`, the command also waits until that lag no longer delays operations, and its error names `operator set-time`.
+
+**Test.** That script, which was an expected failure before.

@@ -76,7 +76,7 @@ def check_batch_receipts(seen: Observations) -> None:
         for key in (keys[index] for index in absent if keys[index] in heights):
             stage = stages.get_before(key, call.start)
             is_returned = call.method == "ProveCredits" and (
-                stage == RETURNED or (stage == CLAIM_COMMITTED and key in ledger.return_heights)
+                stage == RETURNED or (stage == CLAIM_COMMITTED and ledger.is_repaid(key))
             )
             was_seen = seen.was_certified(chain, heights[key], call.start) or (stage >= min_stage and not is_returned)
             seen.expect("batch_receipts", not was_seen, call, "calls", key, "absent, which was observed earlier")

@@ -175,8 +175,8 @@ def check_stages(seen: Observations) -> None:
     for call, response in seen.history.select_responses("IsClaimed"):
         key = call.request["source"], int(call.request["position"])
         was_credited = seen.was_certified(call.request["destination"], seen.ledger.credit_heights.get(key), call.start)
-        # A committed return has the stage CLAIM_COMMITTED too.
-        credit_stages = (SETTLED,) if key in seen.ledger.return_heights else (CLAIM_COMMITTED, SETTLED)
+        # A committed return has the stage CLAIM_COMMITTED too, as has a claim that a retirement voids.
+        credit_stages = (SETTLED,) if seen.ledger.is_repaid(key) else (CLAIM_COMMITTED, SETTLED)
         if was_credited or stages.get_before(key, call.start) in credit_stages:
             seen.expect("claimed_reads", response["claimed"], call, "denies a credit that was observed earlier")
         if response["claimed"]:

@@ -30,7 +30,7 @@ from harness.verdict import IS_CONTROL, Verdict, log
 from harness.waiting import poll_until, wait_until
 from harness.workspace import get_binary, get_released_binary
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "a53b9efc"]
 parser = argparse.ArgumentParser()
 parser.add_argument("--from", dest="release", default="0.2.0", choices=[*RELEASES, "all"])
 parser.add_argument("--dead-host", choices=["before", "during", "returns"])

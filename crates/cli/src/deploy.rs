@@ -169,7 +169,7 @@ pub async fn run_command(
         }
         DeployCommand::Wait { host } => {
             let deployment = open_with_hosts(root).await?;
-            let mut nodes = Vec::new();
+            let (mut nodes, is_whole_network) = (Vec::new(), host.is_none());
             for host in host.map_or_else(|| deployment.list_hosts(), |host| vec![host]) {
                 nodes.extend(list_checked_nodes(&deployment, &host)?);
             }
@@ -178,6 +178,10 @@ pub async fn run_command(
                 .wait_until_caught_up(nodes, deadline)
                 .await
                 .map_err(Failure::from_admin_error)?;
+            if is_whole_network {
+                let wait = operator.wait_until_time_is_confirmed(deadline);
+                wait.await.map_err(Failure::from_admin_error)?;
+            }
             Ok(json!({ "state": "caught up", "node_count": node_count }))
         }
         DeployCommand::FinalizeUpgrade { dry_run } => {
