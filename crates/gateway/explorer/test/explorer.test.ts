@@ -225,7 +225,8 @@ test("the overview shows live throughput, and polls only while it is visible", a
   const firstTotal = Number(await total.textContent());
   await waitUntil("a higher total", async () => Number(await total.textContent()) > firstTotal);
   assert.equal(await cell.evaluate((element) => element === document.activeElement), true);
-  assert.ok(Number(await page.locator("dt:text('Claims a second') + dd").textContent()) > 0);
+  const rate = page.locator("dt:text('Claims a second') + dd");
+  await waitUntil("a positive rate", async () => Number(await rate.textContent()) > 0);
   assert.match((await page.locator("path.settled").getAttribute("d")) ?? "", /^M.*L/);
 
   // A headless page is always visible.
