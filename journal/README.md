@@ -194,6 +194,7 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 
 - [`transfer` exited with "refused for good" after the debit](bugs/A1-final-error-after-debit.md)
 - [A2: a deposed sequencer refused an acknowledged claim](bugs/A2-deposed-sequencer-refuses-claim.md)
+- [A240: `deploy wait` ignores a lag of checkpoint time](bugs/A240-wait-ignores-time-lag.md)
 - [A final `REFUSED_BY_POLICY` for an id that then executed](bugs/A3-local-refusal-of-a-given-id.md)
 - [The results file called paid rows `unpaid`](bugs/A4-results-call-paid-rows-unpaid.md)
 - [An operation executed after its true expiry](bugs/A5-execution-after-expiry.md)
@@ -252,8 +253,10 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [F15 to F21: refusals, crashes and delays of release 0.3.0](bugs/F15-F21-delays-and-refusals.md)
 - [Exports and the deposit feed made no progress over a slow link](bugs/H1-downloads-over-a-slow-link.md)
 - [Timeouts sent appends and witnesses again while they were in transit](bugs/H1-transfers-between-nodes.md)
+- [H152: two seeds with returns failed](bugs/H152-two-seeds-with-returns.md)
 - [H2: leaders that only some nodes could reach](bugs/H2-leaders-that-only-some-nodes-reach.md)
 - [A leader kept its role after a stalled read, or while its appends were lost](bugs/H2-stalled-reads-and-lost-appends.md)
+- [H232: chains miss the deadline after a power loss at the customer's peak](bugs/H232-power-loss-at-the-peak.md)
 - [A crashed follower with a slow disk stays behind the gate](bugs/H3-follower-watermark-ahead-of-log.md)
 - [H4: held exits were not credited once allowed](bugs/H4-held-exits-not-credited.md)
 - [H5: spam stopped its destination, and a restart renewed the disk allowance](bugs/H5-spam-stops-destination.md)
@@ -334,6 +337,8 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H201, H206: an exit with a deadline waited for the budget of returns](bugs/H201-unknown-time-postpones-exits.md)
 - [H202 to H205: returns delayed other exits, or stopped](bugs/H202-returns-delay-other-exits.md)
 - [H233: a lost urgent notice was not repeated](bugs/H233-lost-urgent-notice.md)
+- [L210: a repeated sweep executed twice](bugs/L210-repeated-sweep-executes-twice.md)
+- [L214 and A226: the data and the clients of a53b9efc](bugs/L214-A226-formats-of-a53b9efc.md)
 - [S200: a lying destination stalled an honest source](bugs/S200-lying-destination-stalls-source.md)
 - [S201: padded bundles filled a destination's memory](bugs/S201-padded-bundles.md)
 - [S210: a blocked source forced 2,000 returns a second](bugs/S210-blocked-source-forces-returns.md)
@@ -429,6 +434,7 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H222: an output file replaces an API key](bugs/H222-output-replaces-api-key.md)
 - [H223: `HEAD` over HTTP/2 gets a body](bugs/H223-head-over-http2.md)
 - [H224: `ACCESS_DENIED` is too large for proxies and gRPC clients](bugs/H224-denial-lists-every-chain.md)
+- [T200, T201 and T205: faults of the tests](bugs/T200-T205-tests.md)
 - [Three small faults around API keys and streams](bugs/api-key-leads.md)
 - [A200: a batch's operations ran out of order](bugs/A200-repeat-reorders-batch.md)
 - [A201: a recovery dropped a committed operation if a limit or a new authority followed it](bugs/A201-replay-under-later-rules.md)
