@@ -10,7 +10,7 @@ A model that wrote none of these changes compared each with what it replaced, by
 | fae60f06: `REQUEST_TOO_LARGE` | Yes | Only if the registry has given that chain a burst below the operation's outputs |
 | fae60f06: the probe opens its recipient, and a finalization waits for a partition | Yes | These change the schedule, and no check |
 | fae60f06: writes that still run after an undecided expiry | Looser in time only | The old assertion failed on a correct run. Such a run now gets a second `TASK_TIMEOUT`, as a run with `set-time` always did, and only if an expiry was undecided in the last 50 s. A hang still fails. |
-| `check_stages` and `check_batch_receipts`: `CLAIM_COMMITTED` is no credit for a returned exit | Yes | The exemption needs that exit's return in the verified ledger. A certified credit and `SETTLED` still count. |
+| `check_stages` and `check_batch_receipts`: `CLAIM_COMMITTED` is no credit for a returned or refunded exit (T207) | Yes | The exemption needs that exit's return or refund in the verified ledger. A certified credit and `SETTLED` still count. |
 | 8a118d00: `checkpoint_time` accepts a lag | Yes, for the documented behaviour | Only the lower bound is waived, and only while a wrong clock overlaps a fault of an aggregator replica. docs/operations.md has said since before that change that two clocks which disagree cause no step. The upper bound and the order of checkpoints remain. |
 | 8a118d00: the fuzz bound of `node-messages` rose from 1.25 to 2 MiB | **No,** by 0.75 MiB | The bound for each input byte is unchanged, so it still finds memory that grows with a claimed length. Borsh reserves 256 KiB for each nested list. The smallest constant that passes was not measured. |
 | 8a118d00: up to 12 more seeds for coverage | Yes for the invariants | Every earlier seed still runs with every check. A counter that has become half as frequent is noticed later. |
