@@ -4,6 +4,7 @@ After the backup the operator pauses the member's chain, which then commits a wi
 copy of `deployment` from the backup's time, so the loss gets the registry version of the pause. The upgrade follows.
 --running  the member runs during the recovery, instead of being down until the upgrade
 --claim    the member also commits a claim of an exit from after the cut
+--restored the member loses its disks, and restores all three replicas from its own backup at the upgrade
 --control  the recovery uses the latest `deployment`
 """
 
@@ -41,6 +42,10 @@ def test_upgrade(network: Deployment) -> Verdict:
         network.submit_operation(network.sign_withdrawal(0, chain, 50))["receipt"]
         time.sleep(2)
     log("while paused:", network.describe_replicas(chain))
+    replicas = network.list_replicas(f"chain-{chain}")
+    if "--restored" in sys.argv:
+        leader = network.wait_for_leader(f"chain-{chain}")[0]
+        network.run_checked("backup", "--config", leader.config_file, "--output-file", "member.backup")
     if "--running" not in sys.argv:
         network.stop_hosts(member_hosts, signal.SIGKILL)
     if not IS_CONTROL:
@@ -57,6 +62,10 @@ def test_upgrade(network: Deployment) -> Verdict:
     log("before the upgrade:", network.describe_replicas(chain))
 
     network.binary = get_binary()
+    for node in replicas if "--restored" in sys.argv else ():
+        network.delete_data(node.host)
+        options = ("--config", node.config_file, "--state-directory", node.state_directory)
+        network.run_checked("restore", "member.backup", *options)
     network.restart_hosts(network.hosts + member_hosts)
     network.run_checked("deploy", "wait")
     network.run_operator("publish")
