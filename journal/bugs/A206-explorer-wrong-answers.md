@@ -14,3 +14,5 @@ Returned transfers have their own table, and `unclaimed` an `outcome`. An unknow
 The source has no `ReturnReceipt`, so the SDKs' status still needs the destination.
 
 **Test.** `returns.test.ts` and `api-keys.test.ts` in Chromium, and `commands_work_within_a_chains_key_and_replace_no_key_file`.
+
+**Still open.** `api/returned_payment_needs_destination.mjs` shows both limits. While the destination is down, a status gets `UNAVAILABLE` or no answer, and no wrong stage. A closed destination whose replicas run still gives `returned`.

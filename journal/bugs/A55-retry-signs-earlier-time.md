@@ -60,3 +60,8 @@ and asks the chain to refuse the id up to that time plus the lifetime. No earlie
 
 **Tests.** `a_running_client_signs_a_retry_with_no_earlier_time_than_another_client` for the first fix. For the second: that script, `a_final_error_of_a_retry_covers_another_clients_signing_from_a_later_checkpoint`,
 its namesake in TypeScript, and `a_confirmation_extends_a_new_recorded_or_expired_refusal_up_to_the_limit` in the simulation.
+
+## Still open: a lying gateway
+
+A checkpoint's signature does not say that it is the latest. A gateway that repeats one which is 3 s old makes the retry and its `refuse_until_ms` earlier than the other signing.
+In `clients/stale_checkpoint_shortens_refusal.mjs`, `submit`, `submitWithRenewal` and `buttonwood transfer` each got a final `INSUFFICIENT_BALANCE`, and the id then had a receipt. No fix was tried.

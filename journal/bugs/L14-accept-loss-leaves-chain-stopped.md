@@ -42,6 +42,7 @@ A node now keeps the file `dropped-entries` once it has dropped any, and only su
 
 **Not covered.** The entries that only the unreached node held are lost. Its chain stays stopped if they rotate the operator's or the aggregator's key.
 If 0.2.0 itself forked the registry, an uncertified epoch with a dropped version is judged by its timestamp, and is kept if the leading replica never held the dropped entries.
+`upgrades/upgrade_executes_voided_operation.py --restored` shows that. In one run with `--claim` too, the voided claim was not credited, and `status` reported a chain as `equivocated`.
 
 **Test.** `an_unreached_chain_adopts_a_recovery_that_has_used_its_registry_version_again`.
 

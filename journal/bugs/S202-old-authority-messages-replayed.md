@@ -11,3 +11,5 @@
 **Cost.** A prepared policy update has to be prepared again. A rebuild from a log now starts a new history too, so an old disk that returns reports `diverged`.
 
 **Tests.** `no_lost_policy_update_follows_a_fence_even_after_a_clock_has_gone_back`, and `recovery/features_survive_procedures.py`.
+
+**Still open.** A log or backup that lacks the last policy changes gives an older policy, and a plain restore raises no version. `recovery/lost_policy_change_lifts_block.py` shows both.

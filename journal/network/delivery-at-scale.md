@@ -85,7 +85,7 @@ receipts included, so the pause saves little there. No run was without it.
 | Unrequested exits never leave their source | Relayers list the chains that have had a filter. Before an idle pair's first bundle to one of those, the source has the relayer compare the filter's hash. | One round trip to the relayer, for those destinations only. A table of every filter in every sequencer would cost the square of the chains. |
 | A greedy relayer delays a catch-up to at most 450 ms | The 2 s came from a new sequencer's notice, which took whichever relayer answered first. It is repeated through the preferred one. | |
 | No repeated bundle is verified | The destination remembers what it has queued, and each source's last 16 credited ranges | A relayer is still left only after a window of repeats, because an honest one can repeat too |
-| Acknowledgements keep up with alternating exits (H125) | Each credited run pays for two gap reads, and a notice holds 16,384 ranges | They still fall behind above that rate, which is beyond the default quota |
+| Acknowledgements keep up with alternating exits (H125) | Each credited run pays for two gap reads, and a notice holds 16,384 ranges | They still fall behind above that rate, which is beyond the default quota. Two runs on 80548076 found no effect for users: after 2.5 million accepted exits in 57 s, the last was credited within 1 s. So was a new one after the source's sequencer was killed. |
 
 ## Spam and floods
 

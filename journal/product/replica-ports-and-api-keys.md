@@ -19,4 +19,5 @@ These were compared by reading, and only the last was built.
 serves no client, unless it has its own `api_keys_file`. An answer is used for 5 s and refreshed in the background after 2 s, so only the first request after a pause waits for it.
 
 **Limit.** A gateway remembers the others' answers only in memory. If it has no keys and has not reached any gateway with keys since its start, it tells replicas that the network is public.
-Its own port is public in that network anyway.
+Its own port is public in that network anyway, and a replica's API is a part of a gateway's. So no further data is served, but it matters if that gateway is private and a replica's port is not.
+`api/restarted_keyless_gateway_opens_replicas.py` shows it, and compares the two ports' balances.

@@ -18,3 +18,4 @@ A model that wrote none of these changes compared each with what it replaced, by
 | 8a118d00: stranded exits need no outcome | Yes | Only a return to a retired chain, and a returnable exit of a retired source, as docs/retirement.md says. The second also covers exits that their destination would accept. Without a retirement nothing is exempt. |
 | 8a118d00: the new trigger of `a_sequencer_that_alone_cannot_reach_the_aggregator_hands_over` | **After one repair** | A registry change no longer needs a handover, because a checker passes it on. But no simulation showed that any more. `a_chain_adopts_a_registry_change_while_its_sequencer_cannot_reach_the_aggregator` has the old trigger and deadlines, and requires the new version in a receipt. |
 | 8a118d00: the reply of `GetAction` left the frozen schemas | Yes | It is only a message between nodes. 2b2f70eb restored the line, and lists it as superseded. |
+| bfc816b9: `delivery/silent_checker_external_chain.py` (H18) | Yes. Its symptom: **after one repair** | It still allows one epoch above 1.5 s, among at least 40 epochs and now 120 s. The warm-up drops a checker that was never connected, but each reconnection takes the same code path. In one run each on ca90aba6, the old script passed and the new one failed, with 2 of 113 epochs at 5.2 s. 62347495 did not change it. The symptom of 2b69a370 also matched a gateway that waits in every second epoch, so it now requires at least 10 epochs. |
