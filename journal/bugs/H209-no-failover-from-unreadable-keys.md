@@ -8,6 +8,7 @@
 
 **Fix.** The gateway answers `UNAVAILABLE` and fails `/readyz`. Both SDKs try each URL after `UNAUTHENTICATED`, which also covers a copy that lacks a new key. `stream` gives its height after a denial.
 
-**Cost.** With a wrong key and one URL that is down, a call fails only at its deadline.
+**A regression of the first fix (H252),** which a new tester, a model, found: with a wrong key and one URL down, a call ran until its deadline and often reported only `UNAVAILABLE`, and the deposit feed never ended.
+The refusal now stands once every URL has refused the key or was unavailable. `clients/wrong_api_key_with_gateway_down.py` and `clients/feed_ignores_revoked_key.py` show it.
 
 **Test.** `a_client_leaves_a_gateway_whose_keys_file_is_unreadable_or_lacks_its_key`, a test in `backoff.test.ts`, and the script.

@@ -197,6 +197,10 @@ pub(crate) struct Retry<'a> {
     min_attempt_timeout: Duration,
     /// The URLs that answered `WRONG_CHAIN` or `UNAUTHENTICATED`, or named a sequencer that did.
     refusing_urls: BTreeSet<String>,
+    /// The URLs whose attempt failed with `UNAVAILABLE`.
+    unavailable_urls: BTreeSet<String>,
+    /// The latest `UNAUTHENTICATED`. It is the call's error once every other URL has failed too.
+    key_refusal: Option<Box<ApiError>>,
     /// The URL that named a sequencer in the previous attempt.
     redirecting_url: Option<String>,
     /// Explains more than the timeout of an attempt that the deadline cut short.
@@ -223,6 +227,8 @@ impl<'a> Retry<'a> {
             is_long_poll: false,
             min_attempt_timeout: Duration::ZERO,
             refusing_urls: BTreeSet::new(),
+            unavailable_urls: BTreeSet::new(),
+            key_refusal: None,
             redirecting_url: None,
             last_error: None,
             has_left_overloaded_server: false,
@@ -296,6 +302,9 @@ impl<'a> Retry<'a> {
         }
         let redirecting_url = failure.sequencer_address.map(|_| server.url.clone());
         let redirecting_url = std::mem::replace(&mut self.redirecting_url, redirecting_url);
+        if let Some(refusal) = self.find_key_refusal(server, &error) {
+            return Err(refusal);
+        }
         if matches!(error.code, ErrorCode::WrongChain | ErrorCode::Unauthenticated) {
             // Another server may be a gateway, a replica of the right chain, or have newer keys.
             self.refusing_urls.extend(redirecting_url);
@@ -324,6 +333,23 @@ impl<'a> Retry<'a> {
         }
         self.last_error = Some(error);
         Ok(())
+    }
+
+    /// Records `error`. Returns a refusal of the API key if no server is left that could accept that key.
+    fn find_key_refusal(&mut self, server: &Server, error: &ApiError) -> Option<ApiError> {
+        match error.code {
+            ErrorCode::Unauthenticated => self.key_refusal = Some(Box::new(error.clone())),
+            ErrorCode::Unavailable => _ = self.unavailable_urls.insert(server.url.clone()),
+            _ => return None,
+        }
+        let refusal = self.key_refusal.as_deref()?;
+        let has_failed = |url: &String| {
+            *url == server.url
+                || self.refusing_urls.contains(url)
+                || self.unavailable_urls.contains(url)
+        };
+        let servers = self.caller.routes.get_servers();
+        servers.iter().all(|known| has_failed(&known.url)).then(|| refusal.clone())
     }
 
     fn take_backoff(&mut self, server: &Server, error: &ApiError) -> Duration {

@@ -188,8 +188,9 @@ export class Caller {
     let mayLeaveSilentServer = true;
     // Only once, because if the next gateway refuses too, all are probably overloaded.
     let mayIgnoreHint = this.#servers.length > 1;
-    // Another gateway may have newer API keys.
-    const unauthenticatedIndexes = new Set<number>();
+    // Another gateway may have newer API keys, so a refusal stands once each has refused or is unavailable.
+    let keyRefusal: ButtonwoodError | undefined;
+    const failedIndexes = new Set<number>();
     for (let retryCount = 0; ; retryCount++) {
       signal?.throwIfAborted();
       const serverIndex = this.#serverIndex;
@@ -224,9 +225,10 @@ export class Caller {
         mayLeaveSilentServer = true;
       }
       signal?.throwIfAborted();
-      if (error.code === "UNAUTHENTICATED") {
-        if (unauthenticatedIndexes.add(serverIndex).size === this.#servers.length) throw error;
-      } else if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
+      if (error.code === "UNAUTHENTICATED") keyRefusal = error;
+      else if (!error.retriable || UNSERVED_CHAIN_CODES.includes(error.code)) throw error;
+      if (error === keyRefusal || error.code === "UNAVAILABLE") failedIndexes.add(serverIndex);
+      if (keyRefusal && failedIndexes.size === this.#servers.length) throw keyRefusal;
       const isServerSpecific = error.serverOverloaded || !CHAIN_STATE_CODES.includes(error.code);
       if (this.#serverIndex === serverIndex && isServerSpecific) this.#serverIndex = nextIndex;
       if (isLongPoll && error.code === "NOT_CERTIFIED") retryCount = 0;

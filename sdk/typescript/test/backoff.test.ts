@@ -85,4 +85,13 @@ test("a call tries each URL once before it fails with UNAUTHENTICATED", async ()
   assert.equal(await callRefused(2), 3);
   await assert.rejects(callRefused(Infinity), { code: "UNAUTHENTICATED" });
   assert.equal(attemptCount, 3);
+  for (const unavailableAttempt of [1, 2, 3]) {
+    attemptCount = 0;
+    const call = caller.call(() => {
+      const code = ++attemptCount === unavailableAttempt ? "UNAVAILABLE" : "UNAUTHENTICATED";
+      return Promise.reject(new ButtonwoodError(code, "injected", { retriable: true }));
+    });
+    await assert.rejects(call, { code: "UNAUTHENTICATED" });
+    assert.equal(attemptCount, 3);
+  }
 });

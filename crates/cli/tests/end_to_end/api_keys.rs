@@ -176,7 +176,9 @@ async fn every_method_refuses_an_unknown_key_and_shows_an_outsider_no_transfer()
             call_api(&network, name, method, &request).body == r#"{"hasDeniedChains":true}"#
         });
         assert_eq!(are_empty, [false, false, true], "{method}");
-        assert_ne!(call_api(&network, "auditor", method, &request).body, "{}", "{method}");
+        for name in ["source", "auditor"] {
+            assert_ne!(call_api(&network, name, method, &request).body, "{}", "{name}: {method}");
+        }
     }
 }
 
