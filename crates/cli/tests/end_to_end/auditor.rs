@@ -239,10 +239,9 @@ async fn ranges_are_audited_continued_and_reconciled_under_load() {
     };
     let (exit_count, exited) = (count + 1, count + 12);
     let expected =
-        format!("1,0,token 0:0,USD,balanced,{exit_count},{exited}.5,{count},{count},12.5,0,0,0,0");
+        format!("1,0,token 0:0,USD,balanced,{exit_count},{exited}.5,{count},{count},12.5,0,0,0");
     assert_eq!(read_row("credits.csv"), expected);
-    let expected =
-        "token 0:0,USD,balanced,1000000000000000000,999999999999999987.5,12.5,0,0,0,0,0,0";
+    let expected = "token 0:0,USD,balanced,1000000000000000000,999999999999999987.5,12.5,0,0,0,0,0";
     assert_eq!(read_row("supply.csv"), expected);
     network.cluster.check_nodes().unwrap();
 }
