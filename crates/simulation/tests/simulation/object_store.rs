@@ -12,8 +12,8 @@ use buttonwood_messages::recovery::{GetRecoveryStatus, Halt, ReportCheckpoint};
 use buttonwood_node::{AggregatorCallError, AggregatorClient};
 use buttonwood_protocol::testing::derive_key;
 use buttonwood_protocol::{
-    Action, Address, ClaimMode, GroupId, Height, NodeId, OperationReceipt, Output, SignedOperation,
-    encode,
+    Action, Address, ClaimMode, GroupId, Height, NodeId, OperationReceipt, Output, Position,
+    SignedOperation, encode,
 };
 use buttonwood_replication::get_replica_status;
 use buttonwood_runtime::simulation::{Failure, ObjectStoreFault};
@@ -457,6 +457,15 @@ fn credit_exits_behind_one_in_a_failed_store(seed: u64) {
     cluster.simulation.run_for(20 * SECOND);
     let new_position = send_exit(&mut cluster);
     cluster.simulation.run_for(60 * SECOND);
+    let has_proof = |position: &&Position| {
+        let call =
+            GetClaimProof { position: **position, max_exit_count: 1, exit_root_height: None };
+        cluster.run_as_operator("reading a proof", move |client| async move {
+            client.call_chain(SOURCE, Target::Leader, call).await.is_ok()
+        })
+    };
+    let local_positions = Vec::from_iter(positions.iter().rev().take_while(has_proof).copied());
+    assert!(!local_positions.is_empty(), "no exit is on the source's disks");
     let mut is_credited = |position| {
         cluster.run_as_operator("reading a claim", move |client| async move {
             let claim = client.retry_call(DESTINATION, GetClaim { source: SOURCE, position }).await;
@@ -466,7 +475,7 @@ fn credit_exits_behind_one_in_a_failed_store(seed: u64) {
     assert!(!is_credited(positions[0]), "the first exit is not only in the object store");
     assert!(is_credited(new_position), "a new exit is not credited");
     assert!(
-        is_credited(*positions.last().unwrap()),
+        local_positions.into_iter().all(is_credited),
         "an exit on the source's disks waits for the object store"
     );
 }
