@@ -15,7 +15,7 @@ A jump of up to 2 s looks like a short pause, so the worst lead is 3 s. The boun
 | Advance by the median of three elapsed times | With one fast clock the median is the larger of two noisy values, so it drifts |
 | The leader steps down when both peers disagree | Beside a dead replica it cannot tell who is wrong, and each of its terms would gain the tolerance again |
 
-**Cost.** After a pause of over 2 s, checkpoints wait for one round of samples. Beside a dead replica, a peer whose clock is 1 to 5 s slow holds the time back by up to 4 s.
+**Cost.** After a pause of over 2 s, checkpoints wait for one round of samples. Beside a dead replica, a slow peer holds the time back. The first estimate of that, at most 4 s, was wrong: see [A241](A241-slow-follower-holds-time.md).
 
 **Tests.** `leader_clocks_with_any_rate_or_jump_keep_the_time_within_seconds_of_the_peers`, and in the simulation `a_jump_of_both_clocks_of_one_replica_does_not_move_checkpoint_time` and
 `a_leader_whose_clocks_run_fast_does_not_move_checkpoint_time`. The random fault "wrong clock" now moves an aggregator replica's monotonic clock too.

@@ -132,8 +132,12 @@ impl CheckpointClock {
         let unslewed = self.time + elapsed;
         let max_slew = elapsed / SLEW_DIVISOR;
         let median = compute_median(wall_clocks, unslewed);
-        self.time = median.clamp(unslewed - max_slew, unslewed + max_slew).min(max_time);
+        let slewed = median.clamp(unslewed - max_slew, unslewed + max_slew);
+        self.time = slewed.min(max_time);
         self.updated_at += elapsed;
+        if earlier_peer_ms.is_none() && slewed > max_time {
+            self.record_withheld_time(slewed - max_time);
+        }
         if !self.has_caught_up {
             self.step_to_agreeing_clocks(wall_clocks, max_time);
         }
@@ -151,6 +155,14 @@ impl CheckpointClock {
         let (time_ms, mut wall_clocks) = (self.advance_time(now, readings), readings.wall_clocks);
         wall_clocks.sort_unstable();
         self.has_caught_up &= matches!(wall_clocks, [None, Some(first_ms), _] if first_ms.abs_diff(time_ms) <= AGREEMENT_MS);
+    }
+
+    /// A single peer's clock has held the time back by `withheld`. Two clocks cannot tell a slow peer from a
+    /// fast leader, so the time needs a new confirmation, and two that agree may step it by `withheld`.
+    fn record_withheld_time(&mut self, withheld: Duration) {
+        let withheld_ms = withheld.as_micros().div_ceil(1_000) as u64;
+        self.step_budget_ms = (self.step_budget_ms + withheld_ms).min(MAX_TWO_CLOCK_STEP_MS);
+        self.has_caught_up = false;
     }
 
     fn step_to_agreeing_clocks(&mut self, wall_clocks: WallClocks, max_time: Duration) {

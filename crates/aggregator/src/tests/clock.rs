@@ -224,6 +224,39 @@ fn time_stands_still_without_a_recent_sample_and_then_makes_up_for_it() {
 }
 
 #[test]
+fn time_that_a_single_slow_peer_withholds_counts_as_lag_until_two_clocks_agree() {
+    const END_MS: u64 = 120_000;
+    let (right, slow) = (Some(0), Some(-MINUTE_MS));
+    for (loss_ms, interval_ms) in [(20, 100), (100, 100), (1_000, 1_300), (3_000, 5_000)] {
+        // The peer's clock is corrected, or the third replica returns.
+        for final_offsets_ms in [[right, right, None], [right, slow, right]] {
+            let start = get_start();
+            let mut clock = CheckpointClock::new(START_MS, None, start);
+            clock.advance_time(start.instant, add_recent_samples([Some(START_MS); 3]));
+            for elapsed_ms in (100..=END_MS).step_by(100) {
+                let peer_offset_ms = -loss_ms * (elapsed_ms / interval_ms) as i64;
+                let wall_clocks =
+                    build_wall_clocks([right, Some(peer_offset_ms), None], elapsed_ms);
+                let now = start.instant + Duration::from_millis(elapsed_ms);
+                let time_ms = clock.advance_time(now, add_recent_samples(wall_clocks));
+                let (true_ms, lag_ms) = (START_MS + elapsed_ms, clock.compute_lag_ms(wall_clocks));
+                let case = format!("loss_ms={loss_ms}, elapsed_ms={elapsed_ms}");
+                assert!(
+                    true_ms.abs_diff(clock.compute_max_time_ms(wall_clocks)) <= 1_000,
+                    "{case}"
+                );
+                assert!(true_ms.abs_diff(time_ms.saturating_add_signed(lag_ms)) <= 1_000, "{case}");
+            }
+            let readings = add_recent_samples(build_wall_clocks(final_offsets_ms, END_MS));
+            let time_ms =
+                clock.advance_time(start.instant + Duration::from_millis(END_MS), readings);
+            assert!(time_ms.abs_diff(START_MS + END_MS) <= 1_000, "loss_ms={loss_ms}");
+            assert!(clock.has_caught_up(), "loss_ms={loss_ms}");
+        }
+    }
+}
+
+#[test]
 fn leader_clocks_with_any_rate_or_jump_keep_the_time_within_seconds_of_the_peers() {
     const SAMPLE_INTERVAL_MS: u64 = 500;
     let jumps_ms = [0, 900, 1_900, 4_000, 29_000, HOUR_MS as u64];
