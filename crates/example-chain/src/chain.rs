@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use buttonwood_client::{Client, HubClient, MAX_HUB_PAYLOAD_BYTES, RetryPolicy};
+use buttonwood_protocol::limits::MAX_TIMELY_LAG_MS;
 use buttonwood_protocol::{
     Amount, Certificate, ChainId, ChainState, CheckpointCache, ClaimBundle, EpochHeader,
     EpochInput, ExecutedEpoch, Height, NoSource, OutflowLimit, OutflowTracker, PaymentTerms,
@@ -35,6 +36,8 @@ pub struct Chain {
     first_header: EpochHeader,
     /// Unusable after an error, which therefore ends the process.
     state: ChainState,
+    /// Whether the last header was certified more than `MAX_TIMELY_LAG_MS` after its timestamp.
+    is_header_stale: bool,
     /// For each source, the position after its last credited exit.
     cursors: BTreeMap<ChainId, Position>,
     /// The claim proof of each withdrawal.
@@ -78,6 +81,7 @@ impl Chain {
             client,
             journal,
             first_header,
+            is_header_stale: false,
             cursors: BTreeMap::new(),
             proofs: BTreeMap::new(),
             pending_returns: VecDeque::new(),
@@ -161,6 +165,11 @@ impl Chain {
             // A recovery may have discarded its epoch.
             self.confirm_header().await?;
         } else {
+            // Under an outflow limit, the aggregator remembers the lag of stale withdrawals until a
+            // timely header. If this one became stale too, it would have to wait for as long a lag.
+            while self.is_header_stale {
+                self.seal_epoch(Vec::new(), Vec::new()).await?;
+            }
             let is_sealed = self.seal_epoch(Vec::new(), vec![withdrawal]).await?;
             ensure!(is_sealed, "the witness of one withdrawal is too large");
         }
@@ -276,6 +285,9 @@ impl Chain {
             }
         };
         ensure!(certificate.header == epoch.header, "record {name} does not match its input");
+        let certified_at_ms = certificate.inclusion.get_checkpoint().time_ms;
+        self.is_header_stale =
+            certified_at_ms.saturating_sub(epoch.header.timestamp_ms) > MAX_TIMELY_LAG_MS;
         self.cursors.extend(epoch.credits.iter().map(|exit| (exit.source, exit.position.next())));
         let build_proof =
             |indexes: &[u64]| ClaimBundle::from_epoch(&epoch, &certificate.inclusion, indexes);
