@@ -50,7 +50,7 @@ impl Call<'_> {
     ) -> Result<ProvenItems, ApiError> {
         let (mut reply, mut found) = (ProvenItems::default(), Vec::new());
         for (request_index, location) in (0..).zip(locations) {
-            match location {
+            match self.omit_if_void(location).await? {
                 Some(ItemLocation { height, index }) => found.push((height, index, request_index)),
                 None => reply.absent_indexes.push(request_index),
             }

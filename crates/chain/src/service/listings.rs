@@ -41,7 +41,13 @@ impl Call<'_> {
             self.epochs.list_senders(self.client, transfer_id, after, max_count + 1).await?;
         let next = (items.len() > max_count).then(|| items[max_count - 1].0);
         items.truncate(max_count);
-        Ok(CursorPage { items, next })
+        let mut valid_items = Vec::with_capacity(items.len());
+        for (sender, height) in items {
+            if !self.is_void(height).await? {
+                valid_items.push((sender, height));
+            }
+        }
+        Ok(CursorPage { items: valid_items, next })
     }
 
     pub(super) async fn list_certificates(

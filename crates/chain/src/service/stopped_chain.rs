@@ -2,7 +2,7 @@
 //! itself, so no signature or claim proof is checked.
 
 use buttonwood_messages::{ApiError, ErrorCode};
-use buttonwood_protocol::{ChainId, ClaimReceipt, Exit, SignedOperation, hash_operations};
+use buttonwood_protocol::{ChainId, ClaimReceipt, Exit, Height, SignedOperation, hash_operations};
 
 use super::Call;
 use super::submissions::build_claim_receipt;
@@ -78,15 +78,20 @@ impl Call<'_> {
         self.build_receipts(items, build_claim_receipt).await
     }
 
-    /// Returns `None` for an item above the last header of a retired chain, which is never certified. It
+    /// Returns whether `height` is above the last header of a retired chain, and so is never certified. It
     /// requires [`Self::confirm_leadership`].
+    pub(super) async fn is_void(&self, height: Height) -> Result<bool, ApiError> {
+        // Boxed, because this rare path would otherwise enlarge every read's future.
+        Ok(self.is_retired() && !Box::pin(self.is_certified(height)).await?)
+    }
+
+    /// Returns `None` for an item whose height [`Self::is_void`].
     pub(super) async fn omit_if_void(
         &self,
         location: Option<ItemLocation>,
     ) -> Result<Option<ItemLocation>, ApiError> {
         Ok(match location {
-            // Boxed, because this rare path would otherwise enlarge every read's future.
-            Some(it) if self.is_retired() && !Box::pin(self.is_certified(it.height)).await? => None,
+            Some(it) if self.is_void(it.height).await? => None,
             location => location,
         })
     }
