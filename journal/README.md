@@ -440,13 +440,16 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [A201: a recovery dropped a committed operation if a limit or a new authority followed it](bugs/A201-replay-under-later-rules.md)
 - [A202: after a rebuild from exports, every waiting returnable payment was returned](bugs/A202-rebuild-returns-waiting-exits.md)
 - [A208: the leader's clocks moved checkpoint time](bugs/A208-leader-clock-moves-time.md)
+- [A241: beside a dead replica, a slow follower held checkpoint time back](bugs/A241-slow-follower-holds-time.md)
 - [A214: a wait ended with `NOT_CERTIFIED` for a certified credit](bugs/A214-stale-credit-wait.md)
 - [A220: `retire-chain` left an admitted withdrawal unrefunded](bugs/A220-retirement-misses-draft.md)
 - [A221: a retired chain reported operations as `COMMITTED`](bugs/A221-retired-chain-commits.md)
+- [A242: three reads saw a retired chain's void items](bugs/A242-retired-chain-void-items.md)
 - [A223: a prepared policy took effect after exit code 3](bugs/A223-prepared-policy-after-refusal.md)
 - [H227: a replica's own port ignored a wait's timeout](bugs/H227-replica-ignores-wait-timeout.md)
 - [H240: a batch of costly signatures timed out at the fixed cadence](bugs/H240-costly-batch-at-fixed-cadence.md)
 - [S207: a lying chain escaped its outflow limit](bugs/S207-outflow-limit-refills-from-1970.md)
+- [H251: the example chain stayed stopped after two outages](bugs/H251-example-chain-waits-for-earlier-outage.md)
 - [L200: a log archive of five minutes could not be read](bugs/L200-archive-listing-limit.md)
 - [L201: the surviving disk had flushed past every cut](bugs/L201-flush-after-site-loss.md)
 - [L202: the archive counted the heights of a lost history](bugs/L202-archive-counts-lost-heights.md)
