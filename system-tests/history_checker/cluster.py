@@ -69,6 +69,7 @@ class Host:
     directory: Path
     deployment: Path  # the operator's or a member's directory
     zone: int | None  # None for a member's host
+    api_keys_file: Path
     supervisor: psutil.Popen | None = None
     is_replaced: bool = False
     group_id: int = 0  # the Unix group of its processes, by which nftables tells their sockets apart
@@ -87,13 +88,16 @@ class Host:
         return [self.supervisor, *self.supervisor.children()]
 
     def copy_bundle(self, subdirectory: str = ".") -> None:
-        """Copies each file atomically, as rsync does, and node.toml last."""
+        """Copies each file atomically, as rsync does, and node.toml last. Chain replicas get the API keys."""
         source = self.source_bundle
         files = [path for path in (source / subdirectory).rglob("*") if path.is_file()]
         for path in sorted(files, key=lambda path: path.name == "node.toml"):
             destination = self.directory / "bundle" / path.relative_to(source)
             destination.parent.mkdir(parents=True, exist_ok=True)
-            Path(shutil.copy(path, self.directory / "copy.partial")).replace(destination)
+            partial_file = Path(shutil.copy(path, self.directory / "copy.partial"))
+            if path.name == "node.toml" and path.parent.name.startswith("chain-"):
+                partial_file.write_text(f'{path.read_text()}\n[gateway]\napi_keys_file = "{self.api_keys_file}"\n')
+            partial_file.replace(destination)
 
     async def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
         processes = self.list_processes()
@@ -263,7 +267,7 @@ class Cluster:
 
     def add_host(self, name: str, deployment: Path, zone: int | None = None) -> Host:
         """Starts the bundle `name` of `deployment` on an empty data directory."""
-        host = Host(name, self.directory / "machines" / name, deployment, zone)
+        host = Host(name, self.directory / "machines" / name, deployment, zone, self._api_keys_file)
         host.group_id = next(self._group_ids)
         host.copy_bundle()
         (host.directory / "clock_offset").write_bytes(bytes(16))

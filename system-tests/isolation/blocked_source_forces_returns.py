@@ -2,10 +2,12 @@
 
 It claims its own returnable exits, at no cost, because each is refunded. Its users need those returns, so
 blocked sources together may get 50 a second. With `--control` the exits are not returnable.
+`--none` expects no return at all, as P6 promises.
 """
 
 import os
 import struct
+import sys
 import time
 from dataclasses import dataclass, replace
 
@@ -57,8 +59,11 @@ def test_blocked_source(network: Deployment) -> Verdict:
             proofs.pop(0)
     chain = network.call_checked("GetNetworkStatus", {})["chains"][1]
     counts = [int(chain.get(name, 0)) for name in ("totalClaims", "totalExits")]
-    max_count = 0 if IS_CONTROL else int(RETURNS_PER_SECOND * (time.monotonic() - start_time + BURST_SECONDS))
-    return max(counts) <= max_count, f"expected at most {max_count} claims and exits on chain 1; got {counts}"
+    min_count, max_count = 1, int(RETURNS_PER_SECOND * (time.monotonic() - start_time + BURST_SECONDS))
+    if IS_CONTROL or "--none" in sys.argv:
+        min_count = max_count = 0
+    holds = all(min_count <= count <= max_count for count in counts)
+    return holds, f"expected {min_count} to {max_count} claims and exits on chain 1; got {counts}"
 
 
 run_test(test_blocked_source, Deployment)
