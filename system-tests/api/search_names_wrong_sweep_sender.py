@@ -25,10 +25,10 @@ def test_sweep_search(network: Devnet) -> Verdict:
     matches = [(names.get(it["sender"], "another wallet"), it.get("stage")) for it in transfers]
     query = ("--chain", 1, "--sender", authority, "--id", transfer_id)
     status = network.run_command("transfer-status", *query, timeout_seconds=20)
-    holds = all(name != "another wallet" and stage != "unknown" for name, stage in matches)
-    holds = holds and (IS_CONTROL or status.exit_code == 0)
+    expected_matches = [("the authority", "settled")]
+    holds = matches == expected_matches and (IS_CONTROL or status.exit_code == 0)
     actual = f"{matches}, and {status.describe_outcome()} of the signer's `transfer-status`"
-    return holds, format_summary("no unrelated sender and no stage `unknown` for a settled payment", actual)
+    return holds, format_summary(str(expected_matches), actual)
 
 
 run_test(test_sweep_search, Devnet)

@@ -64,7 +64,13 @@ import {
   PROTOCOL_VERSION,
 } from "./protocol/values.js";
 import { SigningTimes } from "./signing-times.js";
-import { type TransferQuery, type TransferStatus, verifyTransferStatus } from "./status.js";
+import {
+  confirmStatuses,
+  type QueriedStatus,
+  readTransferStatus,
+  type TransferQuery,
+  type TransferStatus,
+} from "./status.js";
 import { type EpochDeposits, EpochReader, type SubscribeOptions } from "./streams.js";
 import { SubmitQueue } from "./submit-queue.js";
 import { readLocalTime, Verifier } from "./verifier.js";
@@ -497,7 +503,9 @@ export class Client {
     const request = normalizeQuery(query);
     return this.#caller.call(async (service, signal) => {
       const response = await service.getTransferStatus(request, { signal });
-      return verifyTransferStatus(service, this.#verifier, request, response, signal);
+      const status = await readTransferStatus(service, this.#verifier, request, response);
+      await confirmStatuses(service, this.#verifier, [{ query: request, status }], signal);
+      return status;
     }, options);
   }
 
@@ -514,15 +522,19 @@ export class Client {
       const request = { transfers, timeoutMs: computeWaitMs(attemptMs), encodedOnly: true };
       const { results } = await service.waitForSettlement(request, { signal });
       const statuses: (TransferStatus | ButtonwoodError)[] = [];
+      const unconfirmed: QueriedStatus[] = [];
       for (const [index, query] of transfers.entries()) {
-        const { status, error } = results[index] ?? {};
+        const { status: response, error } = results[index] ?? {};
         if (error) {
           statuses.push(readErrorMessage(error));
           continue;
         }
-        checkProof(status !== undefined, `transfer ${index} has neither a status nor an error`);
-        statuses.push(await verifyTransferStatus(service, this.#verifier, query, status, signal));
+        checkProof(response !== undefined, `transfer ${index} has neither a status nor an error`);
+        const status = await readTransferStatus(service, this.#verifier, query, response);
+        statuses.push(status);
+        unconfirmed.push({ query, status });
       }
+      await confirmStatuses(service, this.#verifier, unconfirmed, signal);
       return statuses;
     }, options);
   }

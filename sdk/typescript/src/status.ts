@@ -49,43 +49,96 @@ export interface TransferStatus {
   outputs: OutputStatus[];
 }
 
-/**
- * `query` is in normalized form. No receipt proves the stage `EXPIRED`, or who has signed a sweep, so
- * those need the source's signature.
- */
-export async function verifyTransferStatus(
+/** Each occupies a connection, and a gateway admits 1,000 for each client by default. */
+const MAX_CONCURRENT_LOOKUPS = 32;
+
+export interface QueriedStatus {
+  query: TransferQuery;
+  status: TransferStatus;
+}
+
+/** The statuses that one signed look-up covers. */
+interface LookupGroup {
+  source: number;
+  sender: string;
+  transfers: QueriedStatus[];
+}
+
+/** `query` is in normalized form. The status is not verified until `confirmStatuses` returns. */
+export function readTransferStatus(
   service: Service,
   verifier: Verifier,
   query: TransferQuery,
   response: GetTransferStatusResponse,
-  signal: AbortSignal,
 ): Promise<TransferStatus> {
-  const status = await verifier.verify(service, (registry) =>
-    verifyReceipts(registry, query, response),
-  );
-  const { source, sender, transferId, validUntilMs } = query;
-  const isSweep = status.receipt?.exits.some(({ payment }) => payment.sender !== sender) ?? false;
-  if (status.stage !== Stage.EXPIRED && !isSweep) return status;
-  const request = { source, sender, transferIds: [transferId], answerNonce: generateAnswerNonce() };
+  return verifier.verify(service, (registry) => verifyReceipts(registry, query, response));
+}
+
+/**
+ * No receipt proves the stage `EXPIRED`, or who has signed a sweep, so those need the source's
+ * signature. Makes one look-up for each source and sender, of at most 1,000 `transfers`.
+ */
+export async function confirmStatuses(
+  service: Service,
+  verifier: Verifier,
+  transfers: QueriedStatus[],
+  signal: AbortSignal,
+): Promise<void> {
+  const groups = new Map<string, LookupGroup>();
+  for (const transfer of transfers) {
+    if (transfer.status.stage !== Stage.EXPIRED && !isSweep(transfer)) continue;
+    const { source, sender } = transfer.query;
+    const key = `${source}:${sender}`;
+    const group = groups.get(key) ?? { source, sender, transfers: [] };
+    group.transfers.push(transfer);
+    groups.set(key, group);
+  }
+  const queue = [...groups.values()];
+  const runWorker = async () => {
+    try {
+      for (let group = queue.pop(); group; group = queue.pop()) {
+        await confirmGroup(service, verifier, group, signal);
+      }
+    } catch (error) {
+      queue.length = 0;
+      throw error;
+    }
+  };
+  const workerCount = Math.min(queue.length, MAX_CONCURRENT_LOOKUPS);
+  await Promise.all(Array.from({ length: workerCount }, runWorker));
+}
+
+function isSweep({ query, status }: QueriedStatus): boolean {
+  return status.receipt?.exits.some(({ payment }) => payment.sender !== query.sender) ?? false;
+}
+
+async function confirmGroup(
+  service: Service,
+  verifier: Verifier,
+  { source, sender, transfers }: LookupGroup,
+  signal: AbortSignal,
+): Promise<void> {
+  const transferIds = transfers.map(({ query }) => query.transferId);
+  const request = { source, sender, transferIds, answerNonce: generateAnswerNonce() };
   const { encodedLookup, encodedSignature } = await service.proveOperations(request, { signal });
-  return verifier.verify(service, (registry) => {
+  await verifier.verify(service, (registry) => {
     const result = decodeValue(lookupResultCoder, encodedLookup);
-    const answer = {
-      kind: "lookup" as const,
-      sender,
-      transferIds: [transferId],
-      recordKeys: [],
-      result,
-    };
+    const answer = { kind: "lookup" as const, sender, transferIds, recordKeys: [], result };
     verifyAnswer(registry, { chain: source, ...request }, answer, encodedSignature);
-    const isPast = validUntilMs !== undefined && validUntilMs < result.certifiedTimestampMs;
     checkProof(
-      result.heights.length === 1 &&
-        result.heights[0] === status.receipt?.certificate.header.height &&
-        (isSweep || isPast),
-      `chain ${source} contradicts stage ${Stage[status.stage]} of transferId ${transferId}`,
+      result.heights.length === transferIds.length,
+      `expected ${transferIds.length} heights in the look-up of chain ${source}`,
     );
-    return status;
+    for (const [index, transfer] of transfers.entries()) {
+      const { transferId, validUntilMs } = transfer.query;
+      const { stage, receipt } = transfer.status;
+      const isPast = validUntilMs !== undefined && validUntilMs < result.certifiedTimestampMs;
+      checkProof(
+        result.heights[index] === receipt?.certificate.header.height &&
+          (isSweep(transfer) || isPast),
+        `chain ${source} contradicts stage ${Stage[stage]} of transferId ${transferId}`,
+      );
+    }
   });
 }
 

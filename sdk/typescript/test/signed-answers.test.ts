@@ -126,3 +126,47 @@ test("the stage EXPIRED needs the chain's signature on the unused id", async (co
     assert.rejects(substituting.getTransferStatus(executed), UNVERIFIED),
   ]);
 });
+
+test("a wait makes one look-up for each source and sender, and checks every EXPIRED", async (context) => {
+  const signed = await signPayment(alice);
+  await client.waitForSettlement(await client.submit(signed));
+  const { transferId } = signed.operation;
+  const executed = { source: 0, sender: alice.address, transferId, validUntilMs: 1n };
+  const otherSender = (await Wallet.fromSecretKey(generateSecretKey())).address;
+  const unused = { ...executed, transferId: "cd".repeat(16) };
+  const expired = [
+    unused,
+    { ...executed, source: 1 },
+    { ...executed, sender: otherSender },
+    { ...unused, transferId: "ef".repeat(16) },
+    unused,
+  ];
+  const lookups = new Set<string>();
+  const counting = await connectThroughProxy(context, (upstream) => ({
+    proveOperations: (request) => {
+      const { source, sender, transferIds } = request;
+      lookups.add([source, sender, transferIds.length].join());
+      return upstream.proveOperations(request);
+    },
+  }));
+  const results = await counting.waitForTransfers([executed, ...expired]);
+  assert.deepEqual(
+    results.map((result) => ("code" in result ? result.code : result.stage)),
+    [Stage.SETTLED, ...expired.map(() => Stage.EXPIRED)],
+  );
+  assert.deepEqual(
+    lookups,
+    new Set([`0,${alice.address},3`, `1,${alice.address},1`, `0,${otherSender},1`]),
+  );
+
+  const lying = await connectThroughProxy(context, () => ({
+    waitForSettlement: ({ transfers }) => ({
+      results: transfers.map(() => ({ status: { stage: Stage.EXPIRED } })),
+    }),
+  }));
+  await Promise.all(
+    [executed, { ...unused, validUntilMs: 2n ** 62n }].map((unexpired) =>
+      assert.rejects(lying.waitForTransfers([...expired, unexpired]), UNVERIFIED),
+    ),
+  );
+});
