@@ -477,4 +477,5 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [H207: one row's error stopped a payout (also H144)](bugs/H207-row-error-stops-payout.md)
 - [H208: a refused TypeScript batch exhausted its connections](bugs/H208-confirmations-exhaust-connections.md)
 - [H242: a slow signer made a payout's rows expire](bugs/H242-slow-signer-expires-rows.md)
+- [H260: a wait for many expired transfers timed out](bugs/H260-wait-for-expired-transfers.md)
 - [S206: a formula after a semicolon in a payout's results](bugs/S206-formula-after-semicolon.md)
