@@ -6,6 +6,6 @@
 
 **Cause.** `rebuild` replaces the lost policy by one that accepts no token, which only held exits before returns existed.
 
-**Fix.** Such a policy holds returnable exits, as a block of their source does. That also covers a chain that an earlier executable has rebuilt.
+**Fix.** That policy holds returnable exits, as a block of their source does.
 
-**Cost.** A chain that deliberately accepts no token returns an exit only upon a `claim`.
+**Cost.** At first, every policy without a token held them, which was [H254](H254-empty-token-list-stops-returns.md).

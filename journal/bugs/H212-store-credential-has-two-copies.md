@@ -6,6 +6,6 @@
 
 **Cause.** `deployment` kept the copies of the last `deploy generate` or `deploy apply`, and did not know where they had come from.
 
-**Fix.** Those commands record `credentials_directory`. The controller, in each round, and `assemble-backup` and `extract-chain` replace each copy whose source is newer. A node rereads its file, so nothing restarts.
+**Fix.** Those commands record `credentials_directory`. The controller, in each round, and `assemble-backup` and `extract-chain` replace each copy whose source differs (at first only if it was newer, which was [H255](H255-copied-deployment-keeps-credential.md)). A node rereads its file, so nothing restarts.
 
-**Cost.** The controller makes two `stat` calls for each node and round. An existing deployment learns the directory at its next `deploy apply`.
+**Cost.** The controller reads two files for each node and round. An existing deployment learns the directory at its next `deploy apply`.

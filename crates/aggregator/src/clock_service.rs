@@ -128,7 +128,7 @@ impl ReplicaClocks {
     }
 
     /// Returns whether any peer answered.
-    async fn sample_peers(&self) -> bool {
+    pub async fn sample_peers(&self) -> bool {
         let peers = self.peers.iter().flatten();
         let answers = join_all(peers.clone().map(|peer| peer.take_sample(&self.host))).await;
         if !answers.contains(&false) {

@@ -114,10 +114,14 @@ pub async fn start(
     let guard = RestoreGuard::start(endpoint, replica.clone(), directory, halt)?;
 
     let (request_sender, request_receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
+    let clocks = {
+        let _context = raft_runtime.enter();
+        ReplicaClocks::start(endpoint, index)
+    };
     let aggregator = Aggregator::new(
         &context,
-        replica.clone(),
-        guard,
+        (replica.clone(), guard),
+        clocks.clone(),
         keys,
         settings,
         request_sender,
@@ -126,7 +130,6 @@ pub async fn start(
     let aggregator = Arc::new(aggregator);
     {
         let _context = raft_runtime.enter();
-        let clocks = ReplicaClocks::start(endpoint, index);
         tokio::spawn(Proposer::new(aggregator.clone(), request_receiver, clocks).run());
     }
     if endpoint.get_host().get_object_store().is_some() {

@@ -22,6 +22,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::AggregatorSettings;
+use crate::clock_service::ReplicaClocks;
 use crate::limiters::{HeaderLimiter, ReadLimiter};
 use crate::machine::Machine;
 use crate::proposer::Request;
@@ -43,6 +44,7 @@ pub struct Aggregator {
     pub context: NodeContext,
     pub replica: Replica<Machine>,
     pub guard: Arc<RestoreGuard>,
+    pub clocks: Arc<ReplicaClocks>,
     pub settings: AggregatorSettings,
     pub signer: Signer,
     pub verifier: Arc<Verifier>,
@@ -105,8 +107,8 @@ fn count_reply_units(reply: &AggregatorReply) -> usize {
 impl Aggregator {
     pub fn new(
         context: &NodeContext,
-        replica: Replica<Machine>,
-        guard: Arc<RestoreGuard>,
+        (replica, guard): (Replica<Machine>, Arc<RestoreGuard>),
+        clocks: Arc<ReplicaClocks>,
         keys: Keyring,
         settings: AggregatorSettings,
         requests: mpsc::Sender<Vec<Request>>,
@@ -118,6 +120,7 @@ impl Aggregator {
             role: replica.watch_role(),
             replica,
             guard,
+            clocks,
             header_limiter: Mutex::new(HeaderLimiter::new(&settings)),
             settings,
             signer: Signer::new(keys),

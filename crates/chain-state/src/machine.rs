@@ -97,9 +97,7 @@ impl ChainMachine {
             prepared_epochs: Weak::new(),
             token_authority: snapshot.token_authority,
             genesis_chunks: snapshot.genesis_chunks,
-            policy: watch::Sender::new(Arc::new(
-                tables::POLICY.get(store, &()).unwrap_or_default(),
-            )),
+            policy: watch::Sender::new(Arc::new(load_policy(store))),
             wallet_index: Arc::new(WalletIndex::load(store)),
             unflushed_item_count: 0,
             has_begun_migration: false,
@@ -215,6 +213,9 @@ impl ChainMachine {
 
     fn replace_policy(&mut self, store: &mut Store, next: VersionedPolicy) {
         tables::POLICY.put(store, &(), &next);
+        if next.is_placeholder {
+            tables::PLACEHOLDER_POLICY_VERSION.put(store, &(), &next.version);
+        }
         let replaced = self.policy.send_replace(Arc::new(next));
         let hash = replaced.compute_hash(self.get_header().chain);
         tables::REPLACED_POLICIES.put(store, &replaced.version, &hash);
@@ -234,6 +235,12 @@ impl ChainMachine {
     pub fn open_ledger<S: LedgerState>(&self, state: S) -> Ledger<S> {
         Ledger { chain: self.get_header().chain, token_authority: self.token_authority, state }
     }
+}
+
+fn load_policy(store: &Store) -> VersionedPolicy {
+    let policy = tables::POLICY.get(store, &()).unwrap_or_default();
+    let is_placeholder = tables::PLACEHOLDER_POLICY_VERSION.get(store, &()) == Some(policy.version);
+    VersionedPolicy { is_placeholder, ..policy }
 }
 
 impl StateMachine for ChainMachine {
@@ -329,6 +336,8 @@ impl StateMachine for ChainMachine {
                 let stored = tables::SIGNING_FENCE.get(store, &()).unwrap_or_default();
                 tables::SIGNING_FENCE.put(store, &(), &stored.merge_fence(fence));
                 let mut policy = VersionedPolicy::clone(&self.policy.borrow());
+                // Only a rebuild from exports loses the refusals, and it loses the policy too.
+                policy.is_placeholder |= fence.refusals_lost_at_ms != 0;
                 policy.version = fence.choose_policy_version(policy.version);
                 self.replace_policy(store, policy);
                 None

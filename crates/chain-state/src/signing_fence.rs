@@ -108,6 +108,22 @@ mod tests {
     }
 
     #[test]
+    fn only_a_rebuild_from_exports_leaves_a_placeholder_policy() {
+        let (mut chain, fence) = (TestChain::new(), SigningFence::new(TIME_MS));
+        let mut apply_command = |command: Command| {
+            chain.machine.apply(&mut chain.store, &command.compress());
+            chain.reload_from_snapshot();
+            VersionedPolicy::clone(&chain.machine.watch_policy().borrow())
+        };
+        assert!(!apply_command(Command::RaiseFence(fence)).is_placeholder);
+        assert!(apply_command(Command::RaiseFence(fence.with_lost_refusals(0))).is_placeholder);
+        let current = apply_command(Command::RaiseFence(fence));
+        assert!(current.is_placeholder);
+        let next = VersionedPolicy::new(current.version + 1, current.policy);
+        assert_eq!(apply_command(Command::SetPolicy(next.clone())), next);
+    }
+
+    #[test]
     fn no_lost_policy_update_follows_a_fence_even_after_a_clock_has_gone_back() {
         let mut chain = TestChain::new();
         let first = SigningFence::new(TIME_MS).with_lost_refusals(TIME_MS);

@@ -79,6 +79,8 @@ pub const LOSS_VERSION: Table<(), RegistryVersion> = Table::new(24);
 pub const DELIVERY_PROGRESS: Table<(), DeliveryProgress> = Table::new(25);
 /// The `accepted_at_ms` of the last loss after which epochs have kept their registry version.
 pub const EXCEPTED_LOSS: Table<(), u64> = Table::new(61);
+/// The version of the last policy that had `is_placeholder`.
+pub const PLACEHOLDER_POLICY_VERSION: Table<(), u64> = Table::new(62);
 /// Absent until the chain's first rebuild or recovery.
 pub const SIGNING_FENCE: Table<(), SigningFence> = Table::new(60);
 /// The run of the last sealed epoch, and its header hash.

@@ -181,7 +181,7 @@ pub async fn run_command(
         }
         // A file is written even without a change, because the command's user expects one.
         if policy != current.policy || key.prepare.is_some() {
-            current = VersionedPolicy { version: current.version.saturating_add(1), policy };
+            current = VersionedPolicy::new(current.version.saturating_add(1), policy);
             if let Some(path) = &key.prepare {
                 return create_prepared_file(
                     path,

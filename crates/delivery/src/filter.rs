@@ -44,7 +44,7 @@ impl ExitFilter {
 
     pub fn new(policy: &ClaimPolicy) -> Self {
         let ClaimPolicy { accepted_tokens, minimum_amounts, .. } = policy.clone();
-        Self { accepted_tokens, minimum_amounts, is_source_blocked: policy.accepts_no_token() }
+        Self { accepted_tokens, minimum_amounts, is_source_blocked: false }
     }
 
     pub fn compute_id(&self) -> FilterId {

@@ -333,7 +333,11 @@ impl<'a, S: ClaimSink> Links<'a, S> {
         loop {
             let policy = policies.borrow_and_update().clone();
             // A gateway only tells the watching sources that something has changed.
-            let subscription = is_relayer(&router).then(|| Subscription::new(&policy.policy));
+            let subscription = is_relayer(&router).then(|| {
+                let mut subscription = Subscription::new(&policy.policy);
+                Arc::make_mut(&mut subscription.filter).is_source_blocked = policy.is_placeholder;
+                subscription
+            });
             sender.send(&RouterRequest::Subscribe(subscription.unwrap_or_default())).await?;
             loop {
                 while let Some(request) = self.senders.take_request(router)? {

@@ -146,7 +146,7 @@ fn write_credential_file(path: &Path, credential: &S3Credential) -> Result<(), D
 }
 
 impl Deployment {
-    /// Replaces each node's copy of a credential that has since been renewed in `credentials_directory`.
+    /// Replaces each node's copy of a credential that differs from its file in `credentials_directory`.
     /// A file that is absent, or is being written, leaves the copy as it is.
     pub(crate) fn renew_store_credentials(&self) -> Result<(), DeploymentError> {
         let record_path = self.get_root().join(CREDENTIALS_DIRECTORY_FILE);
@@ -157,10 +157,7 @@ impl Deployment {
         for node in self.map_nodes_to_hosts().into_keys() {
             let source = Path::new(&directory).join(format!("{}.toml", get_owner(node)));
             let copy = self.get_node_directory(node).join(OBJECT_STORE_CREDENTIAL_FILE);
-            let [renewed_at, copied_at] =
-                [&source, &copy].map(|path| fs::metadata(path).and_then(|it| it.modified()).ok());
-            if copied_at.is_some()
-                && renewed_at >= copied_at
+            if copy.exists()
                 && let Ok(credential) = read_credential_file(&source)
                 && read_credential_file(&copy).ok().as_ref() != Some(&credential)
             {

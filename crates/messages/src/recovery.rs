@@ -35,7 +35,7 @@ pub struct AcceptedLoss {
     /// The version that retired the key. A header of an earlier version is certified after it only if it
     /// precedes the cut and a change of its chain's rules.
     pub registry_version: RegistryVersion,
-    /// The leader's wall clock.
+    /// By a majority of the aggregator's wall clocks.
     pub accepted_at_ms: u64,
 }
 

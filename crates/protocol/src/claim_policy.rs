@@ -27,11 +27,6 @@ impl ClaimPolicy {
         self.accepted_tokens.as_ref().unwrap_or(listed_tokens).contains(&token)
     }
 
-    /// Such a policy, which `rebuild` leaves in place of a lost one, returns no exit automatically.
-    pub fn accepts_no_token(&self) -> bool {
-        self.accepted_tokens.as_ref().is_some_and(BTreeSet::is_empty)
-    }
-
     pub fn meets_minimum(&self, payment: &Payment) -> bool {
         self.minimum_amounts.get(&payment.token).is_none_or(|minimum| payment.amount >= *minimum)
     }
@@ -43,6 +38,10 @@ impl ClaimPolicy {
 pub struct VersionedPolicy {
     pub version: u64,
     pub policy: ClaimPolicy,
+    /// True for the policy that a rebuild from exports leaves, which returns no exit automatically.
+    /// It is local to the chain's replicas, and is neither signed nor sent.
+    #[borsh(skip)]
+    pub is_placeholder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
@@ -61,6 +60,10 @@ impl BorshDeserialize for PolicyUpdate {
 }
 
 impl VersionedPolicy {
+    pub fn new(version: u64, policy: ClaimPolicy) -> Self {
+        Self { version, policy, is_placeholder: false }
+    }
+
     pub fn compute_hash(&self, chain: ChainId) -> crate::Hash {
         hash_value(Domain::PolicyUpdate, &(chain, self))
     }

@@ -127,7 +127,7 @@ fn the_typed_data_covers_every_field() {
     for (chain, version, blocked) in [(0, 1, 1), (1, 1, 1), (0, 2, 1), (0, 1, 2)] {
         let policy =
             ClaimPolicy { blocked_sources: [ChainId(blocked)].into(), ..Default::default() };
-        let (chain, next) = (ChainId(chain), VersionedPolicy { version, policy });
+        let (chain, next) = (ChainId(chain), VersionedPolicy::new(version, policy));
         messages.push(WalletMessage {
             request: WalletRequest::Policy { chain, next },
             ..messages[0].clone()

@@ -6,7 +6,9 @@ use buttonwood_messages::recovery::Halt;
 use buttonwood_protocol::{
     NodeId, RegistryChange, RegistryUpdate, RegistryVersion, SignedCheckpoint,
 };
+use tokio::time::Instant;
 
+use super::loss_time::compute_loss_time_ms;
 use crate::round::decide_update;
 use crate::service::{Aggregator, build_redirect};
 use crate::state::{AggregatorState, CheckpointReader, RecoveryCommand, StateView};
@@ -40,6 +42,9 @@ impl Aggregator {
         update: RegistryUpdate,
         accepts_loss: bool,
     ) -> Result<RegistryVersion, AggregatorError> {
+        if accepts_loss && self.clocks.read_clocks(Instant::now()).wall_clocks.contains(&None) {
+            self.clocks.sample_peers().await;
+        }
         self.replica.confirm_leadership().await.map_err(build_redirect)?;
         let replicated = self.replica.lock_state().await;
         let state = &replicated.machine.state;
@@ -71,7 +76,12 @@ impl Aggregator {
                 )
             })
         };
-        let now_ms = self.context.get_host().get_unix_time_ms();
+        let read_loss_time_ms = || {
+            compute_loss_time_ms(self.clocks.read_clocks(Instant::now()).wall_clocks).ok_or(
+                "accepting a loss needs the wall clocks of all aggregator replicas, or two within 5 s \
+                 of each other; correct the clocks or start the third replica, and repeat the command",
+            )
+        };
         if accepts_loss && matches!(update.change, RegistryChange::RevertCheckpoints { .. }) {
             // The operator has pushed the lost entries to this node.
             let registry = self.context.registry.get();
@@ -81,7 +91,7 @@ impl Aggregator {
                     .get_entries_after(state.get_registry().get_version())
                     .to_vec(),
                 revert: self.signer.build_next_entry(state, &registry, update)?,
-                loss_accepted_at_ms: now_ms,
+                loss_accepted_at_ms: read_loss_time_ms()?,
             });
         }
         let entry = self.signer.build_registry_entry(state, update)?;
@@ -100,7 +110,7 @@ impl Aggregator {
                 signatures: list_signatures()?,
                 lost_entries: Vec::new(),
                 revert: entry,
-                loss_accepted_at_ms: now_ms,
+                loss_accepted_at_ms: read_loss_time_ms()?,
             }),
         }
     }

@@ -8,6 +8,7 @@ mod confirmation;
 mod cut;
 mod disk_origin;
 mod guard;
+mod loss_time;
 mod origin_marker;
 
 pub use cut::{ChainCut, Cut, CutChoice, list_cut_choices, read_cut};

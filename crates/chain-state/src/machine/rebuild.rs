@@ -125,7 +125,7 @@ impl ReplayedChain {
         let policy =
             ClaimPolicy { accepted_tokens: Some(BTreeSet::new()), ..current.policy.clone() };
         let version = current.version.saturating_add(1);
-        Command::SetPolicy(VersionedPolicy { version, policy }).compress()
+        Command::SetPolicy(VersionedPolicy::new(version, policy)).compress()
     }
 }
 

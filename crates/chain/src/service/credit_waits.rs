@@ -134,7 +134,7 @@ impl Call<'_> {
             match find_policy_hold(&current.policy, &registry, *source, payment) {
                 None => false,
                 Some(PolicyHold::BlockedSource(_)) => true,
-                Some(_) => !payment.terms.is_returnable() || current.policy.accepts_no_token(),
+                Some(_) => !payment.terms.is_returnable() || current.is_placeholder,
             }
         };
         Ok(indexes.into_iter().filter(is_held).collect())

@@ -104,7 +104,7 @@ async fn list_submissions(network: &Network, other_exit: Exit) -> Vec<Probe> {
     let update = PolicyUpdate {
         signer: signed.signer.clone(),
         chain,
-        next: VersionedPolicy { version: 1, policy: Default::default() },
+        next: VersionedPolicy::new(1, Default::default()),
         signature: signed.signature.clone(),
     };
     let confirmation =

@@ -357,7 +357,7 @@ async fn a_blocked_source_is_refused_without_the_aggregator() {
     server.lock_state().is_aggregator_down = true;
     server.rewrite_replies(|_, _| {
         let policy = ClaimPolicy { blocked_sources: [ChainId(0)].into(), ..Default::default() };
-        Ok(ChainReply::GetClaimPolicy(VersionedPolicy { version: 1, policy }))
+        Ok(ChainReply::GetClaimPolicy(VersionedPolicy::new(1, policy)))
     });
     let output = Output { claim_mode: ClaimMode::Automatic, ..build_output(1, 5) };
     assert_eq!(

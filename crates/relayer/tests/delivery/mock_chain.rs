@@ -101,7 +101,7 @@ impl MockChain {
         let policy = &mut self.lock_state().filter;
         update(policy);
         let version = self.policy.borrow().version + 1;
-        self.policy.send_replace(Arc::new(VersionedPolicy { version, policy: policy.clone() }));
+        self.policy.send_replace(Arc::new(VersionedPolicy::new(version, policy.clone())));
     }
 
     /// The heights are used again.

@@ -86,7 +86,7 @@ impl Generator {
     /// It has no effect after the operator has replaced the authority, so no check sees its answer.
     async fn set_minimum(&self, chain: ChainId, version: u64, minimum: (TokenId, Amount)) {
         let policy = ClaimPolicy { minimum_amounts: [minimum].into(), ..ClaimPolicy::default() };
-        let (next, key) = (VersionedPolicy { version, policy }, derive_key("wallet", 0));
+        let (next, key) = (VersionedPolicy::new(version, policy), derive_key("wallet", 0));
         let update = PolicyUpdate::sign(chain, next, self.client.get_network_id(), &key);
         let mut client = self.client.with_retry_target(Target::Leader);
         client.history = Default::default();

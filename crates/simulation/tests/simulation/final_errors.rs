@@ -189,7 +189,7 @@ fn set_blocked_sources(cluster: &mut Cluster, version: u64, blocked_sources: BTr
         let policy = ClaimPolicy { blocked_sources, ..Default::default() };
         let (network, key) = (client.endpoint.get_network_id(), derive_key("wallet", 0));
         let update =
-            PolicyUpdate::sign(DESTINATION, VersionedPolicy { version, policy }, network, &key);
+            PolicyUpdate::sign(DESTINATION, VersionedPolicy::new(version, policy), network, &key);
         let call = SetClaimPolicy { update };
         while let Err(error) = client.call_chain(DESTINATION, Target::Leader, call.clone()).await {
             assert!(error.is_retriable(), "{error}");

@@ -37,7 +37,7 @@ async fn withdraw(client: &Client, outputs: Vec<Output>) -> OperationReceipt {
 }
 
 async fn set_policy(client: &Client, chain: ChainId, version: u64, policy: ClaimPolicy) {
-    let (next, key) = (VersionedPolicy { version, policy }, derive_key("wallet", 0));
+    let (next, key) = (VersionedPolicy::new(version, policy), derive_key("wallet", 0));
     let update = PolicyUpdate::sign(chain, next, client.get_network_id(), &key);
     client.retry_call(chain, SetClaimPolicy { update }).await.unwrap();
 }

@@ -211,8 +211,8 @@ impl Execution<'_> {
             let mut hold =
                 find_policy_hold(&rules.policy.policy, &rules.registry, source, &exit.payment);
             hold.take_if(|hold| is_manual && matches!(hold, PolicyHold::BelowMinimum(_)));
-            let holds_returnable_exits = matches!(hold, Some(PolicyHold::BlockedSource(_)))
-                || rules.policy.policy.accepts_no_token();
+            let holds_returnable_exits =
+                matches!(hold, Some(PolicyHold::BlockedSource(_))) || rules.policy.is_placeholder;
             if exit.payment.terms.is_returnable() && (is_manual || !holds_returnable_exits) {
                 let is_refused = hold.is_some();
                 match self.find_return_reason(&exit.payment, hold) {
