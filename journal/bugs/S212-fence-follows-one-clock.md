@@ -6,8 +6,8 @@
 
 **Cause.** The fence is the loss's `accepted_at_ms`, which was the leader's wall clock.
 
-**Fix.** That time is the median of the three replicas' wall clocks, or the later of two within 5 s. Checkpoint time was rejected by reasoning: after a cut that is over an hour old, one wrong clock keeps it behind until `set-time`.
+**Fix.** That time is the median of the three replicas' wall clocks, or the later of two. Checkpoint time was rejected by reasoning: after a cut that is over an hour old, one wrong clock keeps it behind until `set-time`.
 
-**Cost.** `accept-loss` is refused while one aggregator replica is down and the clocks of the other two disagree.
+**What is left.** While one replica is down, a clock that is ahead still sets the fence. Refusing `accept-loss` while two clocks disagree was tried, and failed the simulation's test of a recovery beside a slow clock and a dead replica.
 
-**Test.** `no_single_wall_clock_sets_the_time_of_a_loss`.
+**Test.** `a_loss_has_the_median_of_three_clocks_or_the_later_of_two`.

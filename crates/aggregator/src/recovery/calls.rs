@@ -76,12 +76,7 @@ impl Aggregator {
                 )
             })
         };
-        let read_loss_time_ms = || {
-            compute_loss_time_ms(self.clocks.read_clocks(Instant::now()).wall_clocks).ok_or(
-                "accepting a loss needs the wall clocks of all aggregator replicas, or two within 5 s \
-                 of each other; correct the clocks or start the third replica, and repeat the command",
-            )
-        };
+        let now_ms = compute_loss_time_ms(self.clocks.read_clocks(Instant::now()).wall_clocks);
         if accepts_loss && matches!(update.change, RegistryChange::RevertCheckpoints { .. }) {
             // The operator has pushed the lost entries to this node.
             let registry = self.context.registry.get();
@@ -91,7 +86,7 @@ impl Aggregator {
                     .get_entries_after(state.get_registry().get_version())
                     .to_vec(),
                 revert: self.signer.build_next_entry(state, &registry, update)?,
-                loss_accepted_at_ms: read_loss_time_ms()?,
+                loss_accepted_at_ms: now_ms,
             });
         }
         let entry = self.signer.build_registry_entry(state, update)?;
@@ -110,7 +105,7 @@ impl Aggregator {
                 signatures: list_signatures()?,
                 lost_entries: Vec::new(),
                 revert: entry,
-                loss_accepted_at_ms: read_loss_time_ms()?,
+                loss_accepted_at_ms: now_ms,
             }),
         }
     }
