@@ -466,6 +466,9 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [A211: a refusal from after the cut survived a recovery](bugs/A211-refusal-after-cut-survives.md)
 - [L208: after a rebuild from exports, a refused withdrawal executed](bugs/L208-refusal-lost-in-rebuild.md)
 - [S202: after a rebuild or a recovery, anyone could replay an authority's old messages](bugs/S202-old-authority-messages-replayed.md)
+- [S212: the signing fence of a recovery followed one wall clock](bugs/S212-fence-follows-one-clock.md)
+- [H254: a policy that accepted no token stopped automatic returns](bugs/H254-empty-token-list-stops-returns.md)
+- [H255: a copied deployment kept the expired store credential](bugs/H255-copied-deployment-keeps-credential.md)
 - [L204: the example chain stranded its returns](bugs/L204-example-chain-strands-return.md)
 - [A209: a gateway could make a paid row `unpaid`, and a settled transfer `expired`](bugs/A209-gateway-denies-paid-rows.md)
 - [A210: equal payments swapped their statuses](bugs/A210-equal-rows-swap-statuses.md)
