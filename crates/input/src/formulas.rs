@@ -10,24 +10,27 @@ fn needs_text_mark(part: &str) -> bool {
 }
 
 /// Adds an apostrophe after each delimiter in `text`, except `file_delimiter`, that a formula follows.
+/// It also adds one after `file_delimiter` if the formula has one already, so that the change is reversible.
 pub fn escape_inner_formulas(text: &str, file_delimiter: u8) -> Cow<'_, str> {
     let mut escaped = Cow::from(text);
     for (index, delimiter) in text.rmatch_indices(DELIMITERS) {
-        if delimiter.as_bytes() != [file_delimiter] && needs_text_mark(&text[index + 1..]) {
+        let part = &text[index + 1..];
+        if (delimiter.as_bytes() != [file_delimiter] || part.starts_with('\''))
+            && needs_text_mark(part)
+        {
             escaped.to_mut().insert(index + 1, '\'');
         }
     }
     escaped
 }
 
-/// Removes the apostrophes of [`escape_inner_formulas`], so that a results file has its payout's rows.
+/// The inverse of [`escape_inner_formulas`], whatever the file's delimiter was.
 pub fn unescape_inner_formulas(text: &str) -> Cow<'_, str> {
     let mut unescaped = Cow::from(text);
     for (index, _) in text.rmatch_indices(DELIMITERS) {
         let part = &text[index + 1..];
-        let mark_count = part.len() - part.trim_start_matches('\'').len();
-        if mark_count > 0 && needs_text_mark(part) {
-            unescaped.to_mut().replace_range(index + 1..=index + mark_count, "");
+        if part.starts_with('\'') && needs_text_mark(part) {
+            unescaped.to_mut().remove(index + 1);
         }
     }
     unescaped
@@ -39,9 +42,9 @@ mod tests {
 
     #[test]
     fn no_part_of_an_escaped_cell_is_a_formula_and_escaping_is_reversible() {
-        let alphabet = [';', ',', '=', '-', '"', ' ', 'é'];
+        let alphabet = [';', ',', '=', '-', '"', ' ', 'é', '\''];
         for code in 0..alphabet.len().pow(5) {
-            let text = String::from_iter((0..5).map(|it| alphabet[code / 7_usize.pow(it) % 7]));
+            let text = String::from_iter((0..5).map(|it| alphabet[code / 8_usize.pow(it) % 8]));
             for (file_delimiter, other) in [(b',', ';'), (b';', ','), (b'\t', ';'), (b'\t', ',')] {
                 let escaped = escape_inner_formulas(&text, file_delimiter);
                 let mut parts = escaped.split(other).skip(1);

@@ -23,7 +23,8 @@ pub use entry::{AmountUnit, Entry, EntryOptions, EntryParser};
 pub use formulas::{escape_inner_formulas, unescape_inner_formulas};
 pub use number::DecimalSeparator;
 pub use payer::{
-    ColumnError, RESULT_COLUMNS, find_invoice_column, find_reference_column, parse_reference_cell,
+    ColumnError, RESULT_COLUMNS, find_invoice_column, find_reference_column, has_result_columns,
+    parse_reference_cell,
 };
 pub use sheet::{ColumnNames, Row, Sheet};
 pub use token::{format_token, parse_token};

@@ -97,7 +97,12 @@ pub fn parse_reference_cell(
     if text.contains(char::REPLACEMENT_CHARACTER) {
         return Err(refuse_input("the reference is not UTF-8; save the file as UTF-8"));
     }
-    Reference::parse_optional(&crate::unescape_inner_formulas(text)).map_err(refuse_input)
+    Reference::parse_optional(text).map_err(refuse_input)
+}
+
+/// Returns whether a payout has written `sheet` as its results.
+pub fn has_result_columns(sheet: &Sheet) -> bool {
+    (0..sheet.header.len()).any(|index| is_result_column(&sheet.header, index))
 }
 
 /// Only the whole sequence of [`RESULT_COLUMNS`] counts, because `Paid by` alone may name the payer.

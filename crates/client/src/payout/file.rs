@@ -2,7 +2,8 @@
 
 use buttonwood_input::{
     AmountUnit, ColumnError, ColumnNames, Entry, EntryOptions, EntryParser, Row, Sheet,
-    find_invoice_column, find_reference_column, parse_reference_cell,
+    find_invoice_column, find_reference_column, has_result_columns, parse_reference_cell,
+    unescape_inner_formulas,
 };
 use buttonwood_messages::ApiError;
 use buttonwood_protocol::{Amount, ChainId, ClaimMode, Output, OutputTerms, Reference, Registry};
@@ -59,10 +60,20 @@ impl<'a> PayoutFile<'a> {
             )));
         }
         let sheet = Sheet::parse(bytes, COLUMN_NAMES).map_err(PayoutError::InvalidInput)?;
-        let rows = Vec::from_iter(sheet.iterate_rows().take(MAX_FILE_ROWS + 1));
+        let mut rows = Vec::from_iter(sheet.iterate_rows().take(MAX_FILE_ROWS + 1));
         if rows.len() > MAX_FILE_ROWS {
             let cause = format!("it has more than {MAX_FILE_ROWS} rows; split it");
             return Err(PayoutError::InvalidInput(cause));
+        }
+        // In any other file, these apostrophes are the user's text, and part of the payout's digest.
+        if has_result_columns(&sheet) {
+            for row in &mut rows {
+                row.cells = row
+                    .cells
+                    .iter()
+                    .map(|cell| unescape_inner_formulas(cell).into_owned())
+                    .collect();
+            }
         }
         Ok(Self { sheet, rows })
     }
@@ -132,6 +143,16 @@ impl<'a> PayoutFile<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_results_file_loses_the_apostrophes_before_inner_formulas() {
+        let result_columns = format!(",{}", buttonwood_input::RESULT_COLUMNS.join(","));
+        for (columns, expected) in [("", "A;'-5"), (&result_columns[..], "A;-5")] {
+            let text = format!("to,amount,reference{columns}\nx,1,A;'-5\n");
+            let file = PayoutFile::parse(text.as_bytes()).unwrap();
+            assert_eq!(&file.get_rows()[0].cells[2], expected);
+        }
+    }
 
     #[test]
     fn a_file_with_too_many_rows_is_refused() {

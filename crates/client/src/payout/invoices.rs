@@ -3,7 +3,6 @@
 //! *Invoice guards* work as the name's do. Their first id depends on the name and the payments, and their
 //! amounts encode a hash of the invoices. They execute before any row.
 
-use buttonwood_input::unescape_inner_formulas;
 use buttonwood_protocol::{Hash, encode};
 use sha2::{Digest, Sha256};
 
@@ -14,10 +13,9 @@ use super::{Payout, PayoutError, PayoutRow};
 use crate::signing::WalletSigner;
 
 /// Gives an invoice and its cell in a results file the same text. That cell has spaces for control
-/// characters, and an apostrophe wherever a spreadsheet would run it as a formula.
+/// characters, and a leading apostrophe if a spreadsheet would run it as a formula.
 pub(super) fn normalize_invoice(invoice: &str) -> String {
     let invoice = invoice.replace(char::is_control, " ");
-    let invoice = unescape_inner_formulas(&invoice);
     invoice.trim_start_matches(|it: char| it == '\'' || it.is_whitespace()).trim_end().to_owned()
 }
 
