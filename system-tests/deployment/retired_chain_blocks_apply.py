@@ -1,7 +1,10 @@
 """OPS-7, REC-8: `deploy wait` and `deploy apply` work after a recovery from a backup that omits a retired chain.
 
 With --control the backup has that chain, through `--member-chain`.
+With --check-status it tests `status --check --replicas` instead (MON-4).
 """
+
+import sys
 
 from harness.archive_site import ArchivedDeployment
 from harness.runner import run_test
@@ -34,6 +37,9 @@ def test_apply_after_recovery(network: ArchivedDeployment) -> Verdict:
     network.destroy_disks()
     network.run_operator("accept-loss", "--public-key", network.restore_hosts("daily", (0, 8)))
     results = {"wait": network.run_command("deploy", "wait", timeout_seconds=20)}
+    if "--check-status" in sys.argv:
+        exit_code = network.run_command("status", "--check", "--replicas", "--deployment", network.deployment).exit_code
+        return exit_code == 0, f"expected exit code 0 of `status --check --replicas`; got exit code {exit_code}"
     network.write_topology(network.hosts, "[settings.chain.replication]\nmin_flush_interval_ms = 9000\n")
     results["apply of a setting"] = network.run_command("deploy", "apply", "topology.toml", timeout_seconds=20)
     configs = network.list_config_files("chain-0-replica-*")

@@ -69,11 +69,33 @@ impl Branches {
     pub fn open_store(&self, branch: Option<Branch>) -> ArchiveStore {
         ArchiveStore::new(self.open_objects(branch), self.network)
     }
+
+    /// Returns the history id and the first log object of a branch that has no marker and may be newer than `own`.
+    async fn find_unmarked_branch(
+        &self,
+        own: Option<Branch>,
+    ) -> Result<Option<(u64, u64)>, ArchiveError> {
+        let names = ArchiveStore::new(self.root.clone(), self.network).list_objects("").await?;
+        let mut first_objects = BTreeMap::new();
+        for (history_id, number) in names.keys().filter_map(|name| Branch::parse_log_name(name)) {
+            first_objects.entry(history_id).or_insert(number);
+        }
+        // A branch with a log object has a catalog that is newer than those of its ancestors.
+        if own.is_some_and(|branch| first_objects.contains_key(&branch.history_id)) {
+            let lineage = self.list_lineage(own);
+            first_objects
+                .retain(|id, _| lineage.iter().all(|it| it.parent_history_id != Some(*id)));
+        }
+        let unmarked =
+            first_objects.into_iter().filter(|(id, _)| self.find_by_history(*id).is_none());
+        Ok(unmarked.max_by_key(|(_, first_object)| *first_object))
+    }
 }
 
 /// Returns the archive of the network whose registry lists `aggregator_keys`, oldest first.
 ///
 /// It fails if that archive has ended where a branch of another key begins: the registry may then lack a recovery.
+/// It also fails if a branch that may be newer has lost its marker.
 pub async fn open_own_branch(
     root: Arc<dyn ObjectStore>,
     network: NetworkId,
@@ -82,12 +104,23 @@ pub async fn open_own_branch(
     let branches = Branches::list(root, network).await?;
     let own = branches.find_by_keys(aggregator_keys);
     let own_history_id = own.map(|branch| branch.history_id);
+    if let Some((history_id, first_object)) = branches.find_unmarked_branch(own).await? {
+        let aggregator_key = *aggregator_keys.last().expect("a registry has an aggregator key");
+        let parent_history_id = own_history_id;
+        let branch = Branch { first_object, history_id, parent_history_id, aggregator_key };
+        let (prefix, marker) = (branch.format_prefix(), branch.format_marker_name());
+        return Err(ArchiveError::MissingMarker { prefix, marker });
+    }
     let child = branches.markers.iter().rfind(|it| it.parent_history_id == own_history_id);
     if let Some(child) = child {
         let numbers = branches.open_store(own).list_log_numbers().await?;
         if numbers.last().is_none_or(|number| *number < child.first_object) {
             let (key, marker) = (child.aggregator_key, child.format_marker_name());
-            return Err(ArchiveError::UnknownRecovery { key, marker });
+            return Err(ArchiveError::UnknownRecovery {
+                key,
+                prefix: child.format_prefix(),
+                marker,
+            });
         }
     }
     Ok(branches.open_objects(own))
@@ -213,6 +246,27 @@ mod tests {
             assert_eq!(store.delete_object(&format_log_name(number)).await.is_ok(), number >= 3);
         }
         assert_eq!(read_writers(&root, &KEYS[..2]).await.unwrap(), [0, 0, 1, 1, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_marker_hides_no_newer_branch() {
+        let root: Arc<dyn ObjectStore> = Arc::new(SimulatedObjectStore::default());
+        let (child, grandchild) = (build_branch(1, None, 2), build_branch(2, Some(1), 3));
+        write_objects(&root, None, 0..2).await;
+        for (branch, keys) in [(child, &KEYS[..2]), (grandchild, &KEYS[..])] {
+            write_objects(&root, Some(branch), branch.first_object..branch.first_object + 1).await;
+            root.delete_object(&branch.format_marker_name()).await.unwrap();
+            let result = open_own_branch(root.clone(), NETWORK, keys).await;
+            let Err(ArchiveError::MissingMarker { marker, .. }) = result else {
+                panic!("expected MissingMarker for {branch:?}");
+            };
+            assert_eq!(marker, branch.format_marker_name());
+            root.create_object(&marker, Bytes::new()).await.unwrap();
+        }
+        assert_eq!(read_writers(&root, &KEYS).await.unwrap(), [0, 0, 1, 2]);
+
+        root.delete_object(&child.format_marker_name()).await.unwrap();
+        assert_eq!(read_writers(&root, &KEYS).await.unwrap().last(), Some(&2));
     }
 
     #[tokio::test(start_paused = true)]

@@ -136,6 +136,12 @@ impl Branch {
         format!("history-{:020}/", self.history_id)
     }
 
+    /// Returns the history id and the object number of `name`, if it is a log object of a branch.
+    pub fn parse_log_name(name: &str) -> Option<(u64, u64)> {
+        let (history_id, name) = name.strip_prefix("history-")?.split_once('/')?;
+        Some((history_id.parse().ok()?, parse_log_name(name)?))
+    }
+
     pub fn format_marker_name(&self) -> String {
         let Self { first_object, history_id, parent_history_id, aggregator_key } = self;
         let parent = parent_history_id.map_or(ROOT_NAME.to_owned(), |id| format!("{id:020}"));

@@ -43,10 +43,16 @@ pub enum ArchiveError {
     Superseded(String),
     #[error(
         "the archive continues in a recovery under aggregator key {key}, which the deployment's registry lacks; use \
-         the deployment that accepted that loss; only if it was a rehearsal, stop its archiver and delete the object \
-         archiver/{marker}"
+         the deployment that accepted that loss; only if it was a rehearsal, stop its archiver and delete \
+         archiver/{prefix} and then the object archiver/{marker}"
     )]
-    UnknownRecovery { key: PublicKey, marker: String },
+    UnknownRecovery { key: PublicKey, prefix: String, marker: String },
+    #[error(
+        "the archive's branch archiver/{prefix} has no marker, and may hold the newest cut; if it is of the last \
+         recovery that this deployment accepted, create the object archiver/{marker} with any contents; only if it \
+         was a rehearsal, stop its archiver and delete archiver/{prefix}"
+    )]
+    MissingMarker { prefix: String, marker: String },
     #[error("cannot write what was read from the archive: {0}")]
     Output(io::Error),
 }

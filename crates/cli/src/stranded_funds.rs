@@ -66,6 +66,14 @@ pub async fn list_stranded_funds(
                      refuse or which may expire; `claim` them there"
                 ));
             }
+            // A closed destination may be retired later, and a retired source gets no refund.
+            let is_plain = |exit: &Exit| registry.is_chain_closed(other) && !is_returnable(exit);
+            if let Some(exits) = describe_exits(&file.unclaimed_exits, other, is_plain) {
+                causes.push(format!(
+                    "Closed chain {other} is not known to have claimed exits ({exits}), which its retirement \
+                     would refund; retire it first, or resume it and `claim` them there"
+                ));
+            }
             // Only an upgraded chain returns. The file keeps every exit to a chain without replicas.
             if registry.is_chain_upgraded(other) && !registry.lacks_replicas(other) {
                 sources.push((other, gaps));

@@ -17,6 +17,7 @@ pub trait ObjectStore: Send + Sync {
     fn read_range(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>>;
 
     /// Returns the name and length of each object whose name starts with `directory` and a slash.
+    /// An empty `directory` lists every object.
     fn list_objects(
         &self,
         _directory: &str,

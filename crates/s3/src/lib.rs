@@ -141,7 +141,7 @@ impl ObjectStore for S3Store {
             let objects = client.list(Some(&path)).try_collect::<Vec<_>>().await?;
             Ok(BTreeMap::from_iter(objects.iter().filter_map(|object| {
                 let name = object.location.as_ref().strip_prefix(path.as_ref())?;
-                Some((format!("{directory}{name}"), object.size))
+                Some((format!("{directory}{name}").trim_start_matches('/').to_owned(), object.size))
             })))
         })
     }

@@ -119,9 +119,9 @@ fn convert_archive_error(error: ArchiveError) -> BackupError {
         ArchiveError::Output(error) => {
             Err::<(), _>(error).with_action("write a copy from the log archive").unwrap_err().into()
         }
-        ArchiveError::OtherNetwork(_) | ArchiveError::UnknownRecovery { .. } => {
-            BackupError::Invalid(error.to_string())
-        }
+        ArchiveError::OtherNetwork(_)
+        | ArchiveError::UnknownRecovery { .. }
+        | ArchiveError::MissingMarker { .. } => BackupError::Invalid(error.to_string()),
         error => BackupError::Archive(error),
     }
 }

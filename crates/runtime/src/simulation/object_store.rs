@@ -139,7 +139,7 @@ impl ObjectStore for SimulatedObjectStore {
         directory: &str,
     ) -> BoxFuture<'static, io::Result<BTreeMap<String, u64>>> {
         let prefix_length = self.prefix.len();
-        self.run_request(&format!("{directory}/"), move |state, start| {
+        self.run_request(format!("{directory}/").trim_start_matches('/'), move |state, start| {
             let is_hidden = state.fault == Some(ObjectStoreFault::HidesObjects);
             let objects =
                 state.objects.iter().filter(|(it, _)| it.starts_with(&start) && !is_hidden);

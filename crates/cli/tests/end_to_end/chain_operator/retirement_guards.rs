@@ -101,7 +101,9 @@ async fn a_second_retirement_is_refused_until_the_transfers_with_the_first_chain
     network.pay_alice_manually(1, 2, "--amount 5base");
     network.pay_alice_manually(2, 1, "--amount 5base");
     network.close_and_export(2);
-    network.run_operator("close-chain 1").expect_json();
+    network.close_and_export(1);
+    let outcome = network.retire_chain(1, "--timeout-seconds 3");
+    outcome.expect_error(3, "CHANGE_REFUSED", "Closed chain 2 is not known to have claimed exits");
     let outcome = network.retire_chain(2, "--strand-balances --timeout-seconds 3");
     outcome.expect_error(8, "REFUND_INCOMPLETE", "repeat `refund`");
 

@@ -43,6 +43,9 @@ async fn check_contract(store: &dyn ObjectStore) {
     assert_eq!(store.list_objects("log").await.unwrap(), expected);
     let nested = store.list_objects("history-1/log").await.unwrap();
     assert_eq!(nested, BTreeMap::from([("history-1/log/0".to_owned(), 5)]));
+    let mut all_objects = expected.clone();
+    all_objects.extend(["log-2/0", "logs", "history-1/log/0"].map(|name| (name.to_owned(), 5)));
+    assert_eq!(store.list_objects("").await.unwrap(), all_objects);
 
     let contents = Bytes::from_iter((0..LARGE_OBJECT_BYTES).map(|index| (index % 251) as u8));
     for contents in [contents.clone(), "replacement".into()] {
