@@ -386,6 +386,8 @@ L is lost data or created money, A a wrong answer, S security, H a hang or crash
 - [L213: a retirement file that was newer than the backup lost swept balances](bugs/L213-retirement-file-newer-than-backup.md)
 - [L215: `retire-chain` stranded a returned payment](bugs/L215-retirement-strands-returns.md)
 - [L216: a chain that was gone could not be retired from its backup](bugs/L216-retirement-from-backup.md)
+- [L217: a lost branch marker made a recovery take the previous recovery's cut](bugs/L217-lost-branch-marker.md)
+- [L218: `retire-chain` gave up the refund of an exit to a closed chain](bugs/L218-retirement-before-closed-destination.md)
 - [A chain whose replicas were restored in turn halts one epoch short](bugs/R3-replicas-restored-in-turn.md)
 - [R4 to R7: checks that were loosened, or could not see a failure](bugs/R4-R7-loosened-checks.md)
 - [A lost object was found only by chance](bugs/R9-lost-objects.md)
