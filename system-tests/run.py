@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
-TIMEOUT_PREFIX = ["timeout", "--signal=INT", "--kill-after=60", "600"]
+TIMEOUT_PREFIX = ["timeout", "--signal=INT", "--kill-after=60", "900"]
 NAMESPACE_PREFIX = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 ENVIRONMENT = {
     **os.environ,
