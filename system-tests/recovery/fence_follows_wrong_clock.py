@@ -2,6 +2,8 @@
 
 The clock of the aggregator's leader is an hour behind during the recovery, and a client without a key replays the operation that opened a wallet.
 With --ahead it is an hour ahead, and the authority blocks a wallet after the recovery. With --control every clock is right.
+With --replica-down the host of another aggregator replica stops after the restore, and only then does the clock jump.
+`accept-loss` then needs --force.
 """
 
 import os
@@ -18,6 +20,7 @@ from harness.runner import run_test
 from harness.verdict import IS_CONTROL, HarnessError, Verdict, log
 
 IS_AHEAD = "--ahead" in sys.argv
+IS_REPLICA_DOWN = "--replica-down" in sys.argv
 OFFSET_SECONDS = 0 if IS_CONTROL else 3600 if IS_AHEAD else -3600
 
 
@@ -39,11 +42,11 @@ def test_fence(network: Deployment) -> Verdict:
     old_operation = set_wallet_state(OPEN)
     set_wallet_state(BLOCKED)
 
-    leader = network.wait_for_leader("aggregator")[0]
+    leader, _, third = network.wait_for_leader("aggregator")
     network.stop_hosts(signal_number=signal.SIGKILL)
     public_key = network.add_key("aggregator")
     offset_file = network.directory / "clock-offsets"
-    offset_file.write_bytes(struct.pack("<qq", 0, OFFSET_SECONDS))
+    offset_file.write_bytes(struct.pack("<qq", 0, 0 if IS_REPLICA_DOWN else OFFSET_SECONDS))
     for host in network.hosts:
         network.delete_data(host)
         network.copy_bundle(host)
@@ -56,7 +59,15 @@ def test_fence(network: Deployment) -> Verdict:
     while (current := network.wait_for_leader("aggregator")[0]) is not leader:
         network.restart_hosts([current.host], signal.SIGKILL)
         time.sleep(3)
-    log("accept-loss:", network.run_operator("accept-loss", "--public-key", public_key))
+    if IS_REPLICA_DOWN:
+        # Restored replicas elect no leader until all three have started.
+        time.sleep(3)
+        network.stop_hosts([third.host], signal.SIGKILL)
+        with offset_file.open("r+b") as file:
+            file.write(struct.pack("<qq", 0, OFFSET_SECONDS))
+        time.sleep(3)
+    force_options = ["--force"] if IS_REPLICA_DOWN else []
+    log("accept-loss:", network.run_operator("accept-loss", "--public-key", public_key, *force_options))
     # The operator corrects the clock.
     network.restart_hosts()
     network.run_checked("deploy", "wait")
