@@ -8,6 +8,6 @@
 
 **Fix.** They are ordered by their normalized invoice first, which every run must repeat.
 
-**Cost.** A payout that an earlier release left half paid can change its order once. Equal rows without an invoice still have only their other cells: the chain stores nothing that tells them apart.
+**Cost.** A payout that an earlier release left half paid can change its order once. Equal rows without an invoice still have only their other cells: the chain stores nothing that tells them apart. The script shows that with `--without-invoice`.
 
 **Test.** `equal_payments_keep_their_invoices_whatever_their_labels_are`, `payouts/payout_swaps_outcomes_of_equal_rows.py`.

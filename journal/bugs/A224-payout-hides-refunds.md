@@ -8,6 +8,6 @@
 
 **Fix.** The look-up asks the source which withdrawals have a refund, and reads their statuses with `allow_partial`. A run whose settlement fails looks for returns once more.
 
-**Cost.** One more call for each unsettled withdrawal to a retired chain. `transfer-status` of a withdrawal with a credited and a refunded output still fails, with a retriable error, while the retired chain is down.
+**Cost.** One more call for each unsettled withdrawal to a retired chain. `transfer-status` of a withdrawal with a credited and a refunded output still fails, with a retriable error, while the retired chain is down: see `payouts/partly_refunded_status_unavailable.py`.
 
 **Test.** `payouts/payout_hides_refunds.py`, also with `--large`.
