@@ -35,6 +35,7 @@ Each file records one decision or bug: the problem, the options with their numbe
 - [Twelve contradictions between the documents](testing/contradictions.md)
 - [Design review of the core crates](testing/design-review-core.md)
 - [Design review: API, gateway, SDKs, audit, command line and benchmark](testing/design-review-edge.md)
+- [Checks of the first fixes after a53b9efc](testing/checks-of-the-first-fixes.md)
 - [Fault harness](testing/fault-harness.md)
 - [Faults and invariants for each cause of lost data](testing/faults-for-the-lost-data-causes.md)
 - [Final answers of gateways and chains](testing/final-answers-review.md)
