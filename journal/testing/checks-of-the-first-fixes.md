@@ -21,9 +21,9 @@ All testers were models. Three tested 8a118d00 for about 50 minutes, and reporte
 | Check | Code | Result |
 |---|---|---|
 | `.ci/run` | dd2f504b | Passed: 1,948 Rust tests and 112 system tests |
-| The 467 system tests outside CI | f7fb4d4e | 459 as expected, at load averages of up to 210. RERUN |
+| The 467 system tests outside CI | f7fb4d4e | 459 as expected, at load averages of up to 210. Four of the other eight passed on dd2f504b on a quieter machine (H89, H208, H130, S22). Not repeated: H10's two and `map_read_stalls_sequencer.py`, which need idle cores, and the archive's expiry, which the runner's limit had cut off. |
 | The history checker, seed 9311 | f7fb4d4e | 84 of 84 promises, over 32,117 calls and 74 faults. It still lacks most of T206's requests in its main load, as far as anyone has checked. |
-| SEEDS seeds with `--returns` | 18a345a1 | RESULT |
+| 2,000 seeds with `--returns` | 18a345a1 | Passed |
 | 100 seeds each: plain, `--recovery --returns`, `--upgrade`, `--placement` | 18a345a1 | Passed |
 | 100 seeds each: `--archive --returns`, `--retirement --wallet-keys` | 18a345a1 | One failed in each: A244 and H261 |
 
